@@ -1,5 +1,7 @@
 package dev.carpool.engine.aggregate;
 
+import java.util.stream.Collectors;
+import java.util.Comparator;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Source;
@@ -79,6 +81,14 @@ public final class GroupEstimator {
         return dimensions.stream()
                 .mapToDouble(dimension -> getFrequencies(table, Set.of(dimension), grain).groupCount())
                 .reduce(1, (product, count) -> product * count);
+    }
+
+    /** Returns the two dimensions with the most values. */
+    public Set<Expression> selectWidest(ScanSource.StoredRows table, Set<Expression> dimensions, Grain grain) {
+        return dimensions.stream()
+                .sorted(Comparator.comparingInt(dimension -> -getFrequencies(table, Set.of(dimension), grain).groupCount()))
+                .limit(2)
+                .collect(Collectors.toSet());
     }
 
     private Frequencies getFrequencies(ScanSource.StoredRows table, Set<Expression> dimensions, Grain grain) {

@@ -1,5 +1,7 @@
 package dev.carpool.engine.aggregate;
 
+import dev.carpool.core.expression.Expression.Column;
+import java.util.function.LongPredicate;
 import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.engine.scan.ComputeCaches;
 import dev.carpool.engine.scan.Split;
@@ -15,19 +17,42 @@ import dev.carpool.transport.codec.multiset.LongIndex;
 import dev.carpool.core.IntRanges;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import java.util.stream.IntStream;
 
 /**
- * Pieces of an aggregate, rewritten so that a key exists if and only if one of its rows has a positive row count. A reader
- * that collects keys, such as a distinct count, can then take each row by itself.
+ * Rewrites pieces of an aggregate so that a key exists if and only if one of its rows has a positive row count. A reader
+ * that collects keys, such as a distinct count, can then take each row by itself. Only the keys of negative rows are merged.
  *
- * @param byteCount the heap that the splits occupy besides the pieces
+ * @param searchedKey a key column of numbers, which should have many values
  */
-record PositiveRows(List<Split> splits, long byteCount) implements Sized {
+record PositiveRows(ComputeCaches caches, AggregateFormat format, ColumnForm searchedKey) {
 
     private static final ColumnForm ROW_COUNT = new ColumnForm(AggregateRows.ROW_COUNT.name(), null, null);
+    private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
-    private record CacheKey(List<Revision.Piece> pieces, String keyName) {}
+    /** A negative row's value of the searched key, and the hash of all its keys. */
+    private record RemovedKey(long value, long hash) {}
+
+    /** It stays the same while only other dates lose rows. */
+    private record CacheKey(ColumnBlock rows, ColumnForm searchedKey, Map<Integer, Set<RemovedKey>> removedKeysByDate) {}
+
+    /**
+     * A block, divided by whether a row has a removed key.
+     *
+     * @param otherRows has all rows, but the row count 0 in the matching ones
+     */
+    private record DividedBlock(Block matchingRows, RecountedBlock otherRows) implements Sized {
+        @Override
+        public long getByteCount() {
+            return otherRows.rowCounts().getByteCount() + 64L * matchingRows.getRowCount();
+        }
+    }
 
     /** A block with other row counts. */
     private record RecountedBlock(ColumnBlock rows, PackedColumn rowCounts) implements Block {
@@ -47,70 +72,93 @@ record PositiveRows(List<Split> splits, long byteCount) implements Sized {
         }
     }
 
-    /**
-     * Merges only the rows that share their value of one key with a negative row, and gives the originals the row count 0.
-     *
-     * @param keyName a key column of numbers, which should have many values
-     */
-    static PositiveRows of(ComputeCaches caches, AggregateFormat format, List<Revision.Piece> pieces, String keyName) {
-        return ComputeCaches.getOrCompute(
-                caches.getTemporary(),
-                new CacheKey(pieces, keyName),
-                PositiveRows.class,
-                () -> compute(format, pieces, new ColumnForm(keyName, null, null)));
-    }
-
-    @Override
-    public long getByteCount() {
-        return byteCount;
-    }
-
-    private static PositiveRows compute(AggregateFormat format, List<Revision.Piece> pieces, ColumnForm key) {
-        LongIndex removedKeys = findRemovedKeys(pieces, key);
+    List<Split> listSplits(List<Revision.Piece> pieces) {
+        Map<Integer, Set<RemovedKey>> removedKeysByDate = new HashMap<>();
+        pieces.stream().filter(Revision.Piece::isSigned).forEach(piece -> collectRemovedKeys(piece.rows(), removedKeysByDate));
         List<Split> splits = new ArrayList<>();
         Aggregation merge = format.startMerge();
-        long byteCount = 0;
         for (Revision.Piece piece : pieces) {
             ColumnBlock rows = piece.rows();
-            int[] mergedRows = findRows(rows, key, removedKeys);
-            if (mergedRows.length == 0) {
+            Map<Integer, Set<RemovedKey>> ownKeys = new HashMap<>(removedKeysByDate);
+            ownKeys.keySet().removeIf(date -> rows.getDateRuns().findRun(date) < 0);
+            if (ownKeys.isEmpty()) {
                 splits.add(new Split(rows, () -> rows, piece.dates()));
             } else {
-                merge.add(RowRanges.select(rows, mergedRows, null).toBlock(rows), piece.dates());
-                long[] rowCounts = readColumn(rows, ROW_COUNT);
-                for (int row : mergedRows) {
-                    rowCounts[row] = 0;
-                }
-                RecountedBlock recounted = new RecountedBlock(rows, PackedColumn.pack(rowCounts, null, null));
-                splits.add(new Split(recounted, () -> recounted, piece.dates()));
-                byteCount += recounted.rowCounts().getByteCount();
+                DividedBlock divided = (DividedBlock)
+                        caches.getTemporary().get(new CacheKey(rows, searchedKey, ownKeys), _ -> divideBlock(rows, ownKeys));
+                merge.add(divided.matchingRows(), piece.dates());
+                splits.add(new Split(divided, divided::otherRows, piece.dates()));
             }
         }
         ColumnBlock merged = format.layout.convertBlock(merge.finishBlock(1), format.layout.getNames());
         splits.add(new Split(merged, () -> merged, IntRanges.ALL));
-        return new PositiveRows(splits, byteCount + merged.getByteCount());
+        return splits;
     }
 
-    private static LongIndex findRemovedKeys(List<Revision.Piece> pieces, ColumnForm key) {
-        LongIndex removedKeys = new LongIndex();
-        for (Revision.Piece piece : pieces) {
-            if (piece.isSigned()) {
-                long[] keys = readColumn(piece.rows(), key);
-                long[] rowCounts = readColumn(piece.rows(), ROW_COUNT);
-                IntStream.range(0, keys.length).filter(row -> rowCounts[row] < 0).forEach(row -> removedKeys.add(keys[row]));
+    private void collectRemovedKeys(ColumnBlock rows, Map<Integer, Set<RemovedKey>> removedKeysByDate) {
+        DateRuns runs = rows.getDateRuns();
+        for (int run = 0; run < runs.getRunCount(); run++) {
+            int[] removedRows = selectRows(rows, run, ROW_COUNT, rowCount -> rowCount < 0);
+            if (removedRows.length > 0) {
+                removedKeysByDate.computeIfAbsent(runs.getDate(run), _ -> new HashSet<>()).addAll(readKeys(rows, removedRows));
             }
         }
-        return removedKeys;
     }
 
-    private static int[] findRows(ColumnBlock rows, ColumnForm key, LongIndex selectedKeys) {
-        long[] keys = selectedKeys.getSize() == 0 ? new long[0] : readColumn(rows, key);
-        return IntStream.range(0, keys.length)
-                .filter(row -> selectedKeys.findIndex(keys[row]) >= 0)
-                .toArray();
+    private DividedBlock divideBlock(ColumnBlock rows, Map<Integer, Set<RemovedKey>> removedKeysByDate) {
+        DateRuns runs = rows.getDateRuns();
+        IntStream.Builder matches = IntStream.builder();
+        for (int run = 0; run < runs.getRunCount(); run++) {
+            Set<RemovedKey> removedKeys = removedKeysByDate.get(runs.getDate(run));
+            if (removedKeys != null) {
+                LongIndex values = new LongIndex();
+                removedKeys.forEach(key -> values.add(key.value()));
+                int[] candidates = selectRows(rows, run, searchedKey, value -> values.findIndex(value) >= 0);
+                List<RemovedKey> keys = readKeys(rows, candidates);
+                IntStream.range(0, candidates.length)
+                        .filter(index -> removedKeys.contains(keys.get(index)))
+                        .forEach(index -> matches.add(candidates[index]));
+            }
+        }
+        int[] matchingRows = matches.build().toArray();
+        long[] rowCounts = rows.readRows(ROW_COUNT, listRows(0, rows.getRowCount()));
+        for (int row : matchingRows) {
+            rowCounts[row] = 0;
+        }
+        return new DividedBlock(
+                RowRanges.select(rows, matchingRows, null).toBlock(rows),
+                new RecountedBlock(rows, PackedColumn.pack(rowCounts, null, null)));
     }
 
-    private static long[] readColumn(ColumnBlock rows, ColumnForm form) {
-        return rows.readRows(form, IntStream.range(0, rows.getRowCount()).toArray());
+    /** Keys with equal hashes are merged together, which changes no result. */
+    private List<RemovedKey> readKeys(ColumnBlock block, int[] rows) {
+        long[] hashes = new long[rows.length];
+        for (Column key : AggregateRows.getColumns(format.definition).subList(0, format.definition.keys().size())) {
+            long[] values = block.readRows(format.layout.getIdentityForm(key), rows);
+            Arrays.setAll(hashes, index -> (Long.rotateLeft(hashes[index], 29) + values[index]) * HASH_MULTIPLIER);
+        }
+        long[] values = block.readRows(searchedKey, rows);
+        return IntStream.range(0, rows.length).mapToObj(index -> new RemovedKey(values[index], hashes[index])).toList();
+    }
+
+    /** Returns the rows of one date whose value of a column passes a test. */
+    private static int[] selectRows(ColumnBlock block, int run, ColumnForm form, LongPredicate filter) {
+        int[] rows = listRows(block.getDateRuns().getStart(run), block.getDateRuns().getStart(run + 1));
+        long[] values = block.readRows(form, rows);
+        int count = 0;
+        for (int index = 0; index < values.length; index++) {
+            if (filter.test(values[index])) {
+                rows[count++] = rows[index];
+            }
+        }
+        return Arrays.copyOf(rows, count);
+    }
+
+    private static int[] listRows(int start, int end) {
+        int[] rows = new int[end - start];
+        for (int index = 0; index < rows.length; index++) {
+            rows[index] = start + index;
+        }
+        return rows;
     }
 }

@@ -1,5 +1,6 @@
 package dev.carpool.engine.aggregate;
 
+import dev.carpool.storage.columnar.ColumnForm;
 import dev.carpool.engine.scan.Split;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
@@ -79,7 +80,7 @@ public record ReadPlan(List<AggregateRead> reads, List<Region> remainder) {
 
         /** Returns the {@link PositiveRows} of the pieces. {@code key} is one of their columns of numbers. */
         public List<Split> listPositiveRows(ComputeContext context, Column key) {
-            return PositiveRows.of(context.caches(), aggregate.format, pieces, key.name()).splits();
+            return new PositiveRows(context.caches(), aggregate.format, new ColumnForm(key.name(), null, null)).listSplits(pieces);
         }
 
         private List<Scan> createScans(ComputeContext context, AggregateDefinition target, long maxScanCost) {

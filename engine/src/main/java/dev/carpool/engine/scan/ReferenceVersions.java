@@ -24,4 +24,8 @@ public record ReferenceVersions(long incarnation, List<ColumnVersion> versions) 
                 .toList();
         return new ReferenceVersions((versions.isEmpty() || tables == null) ? 0 : tables.getIncarnation(), versions);
     }
+
+    public boolean hasChangeAfter(long version) {
+        return versions.stream().anyMatch(column -> column.version() > version);
+    }
 }

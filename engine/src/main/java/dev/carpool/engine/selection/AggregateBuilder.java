@@ -72,6 +72,7 @@ public record AggregateBuilder(WorkerPool workers, TaskSizes sizes, SelectionLim
      * @param getInputs returns the inputs at a version
      * @param ancestors other aggregates of the table
      * @param isStopped tells whether to leave out the remaining partitions
+     * @param isOversized is set if a partition has too many rows
      */
     IntRanges buildDates(
             MaterializedAggregate aggregate,
@@ -79,8 +80,7 @@ public record AggregateBuilder(WorkerPool workers, TaskSizes sizes, SelectionLim
             long version,
             LongFunction<Inputs> getInputs,
             List<MaterializedAggregate> ancestors,
-            int workerCount,
-            BooleanSupplier isStopped) {
+            int workerCount, BooleanSupplier isStopped, AtomicBoolean isOversized) {
         Inputs unfixed = getInputs.apply(version);
         ShardRows shard = unfixed.openSites(aggregate.getSiteIds());
         Inputs inputs = unfixed.fixSites(shard.getSites());
@@ -89,7 +89,7 @@ public record AggregateBuilder(WorkerPool workers, TaskSizes sizes, SelectionLim
         ReferenceVersions references = format.getReferenceVersions(inputs.getReferences());
         List<Revision.Piece> pieces = Collections.synchronizedList(new ArrayList<>());
         record Outcome(IntRanges triedDates, IntRanges builtDates) {}
- AtomicBoolean isOversized = new AtomicBoolean();
+ 
         List<Outcome> outcomes = workers.callEach(
                 Periods.listPeriods(dates, aggregate.getPartitionLength()).reversed(), workerCount, period -> {
                     if (isStopped.getAsBoolean()) {
@@ -150,7 +150,7 @@ public record AggregateBuilder(WorkerPool workers, TaskSizes sizes, SelectionLim
         List<Revision.Piece> pieces = new ArrayList<>();
         // A sample can underestimate the groups severalfold.
         long maxRowCount = limits.partitionRows()
-                + (long) (CandidateSearch.MAX_ROWS_PER_SOURCE_ROW * (double) dates.stream().mapToLong(shard::countRows).sum());
+                + (long) (2 * CandidateSearch.MAX_ROWS_PER_SOURCE_ROW * (double) dates.stream().mapToLong(shard::countRows).sum());
         long maxBytes = Math.min(sizes.maxFlushBytes(), maxAggregationBytes / 2);
         PartialAggregateRows output = new PartialAggregateRows(
                 maxBytes,

@@ -1,5 +1,6 @@
 package dev.carpool.engine.selection;
 
+import org.jspecify.annotations.Nullable;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Scheduler;
@@ -99,7 +100,8 @@ public final class AggregateSelector {
 
     private record Requested(AggregateDescription description, Inputs inputs) {}
 
-    private record Choice(ShardRows shard, CandidateSearch.Proposal proposal, MaterializedAggregate aggregate) {}
+    /** {@code widestPart} has only the proposal's two dimensions with the most values, or is null for an extension. */
+    private record Choice(ShardRows shard, CandidateSearch.Proposal proposal, MaterializedAggregate aggregate, Demand.@Nullable Candidate widestPart) {}
 
     public AggregateSelector(MaterializedAggregates aggregates, AggregateBuilder builder, SelectionLimits limits) {
         this.aggregates = aggregates;
@@ -259,7 +261,7 @@ public final class AggregateSelector {
                     && aggregates.reserveSpace(proposal, (double)
                             dates.stream().mapToLong(shard::countRows).sum())) {
                 var _ = builder.buildDates(
-                        aggregate, dates, inputs.version(), inputs::moveTo, held, workerCount, isStopped);
+                        aggregate, dates, inputs.version(), inputs::moveTo, held, workerCount, isStopped, new AtomicBoolean());
                 aggregates.addAggregate(aggregate);
             }
         } catch (UnsupportedAggregationException e) {
@@ -298,7 +300,7 @@ public final class AggregateSelector {
                         ShardRows rows = shards.computeIfAbsent(key, _ -> {
                             Inputs inputs = read.inputs.moveTo(read.inputs.version());
                             latestInputs.put(key, inputs);
-                            demands.computeIfAbsent(key, _ -> new Demand());
+                            demands.computeIfAbsent(key, _ -> new Demand(limits));
                             return inputs.openSitesWith(shard, site -> hasRows(site, key));
                         });
                         Objects.requireNonNull(demands.get(key)).addRead(read, rows, aggregates.getAggregates(table));
@@ -329,15 +331,17 @@ public final class AggregateSelector {
         CandidateSearch.Proposal proposal = choice.proposal();
         long startNanos = System.nanoTime();
         IntRanges triedDates = proposal.dates();
+ AtomicBoolean isOversized = new AtomicBoolean();
         try {
             triedDates = builder.buildDates(
                     choice.aggregate(),
                     proposal.dates(),
                     inputs.version(),
                     inputs::moveTo,
-                    aggregates.getAggregates(key.table()),
-                    workerCount,
-                    isStopped);
+                    aggregates.getAggregates(key.table()), workerCount, isStopped, isOversized);
+            if (choice.widestPart() != null && isOversized.get()) {
+                demand.recordFailure(choice.widestPart());
+            }
             choice.aggregate().recordRead(proposal.savings());
             aggregates.addAggregate(choice.aggregate());
         } catch (UnsupportedAggregationException e) {
@@ -417,7 +421,7 @@ public final class AggregateSelector {
             estimator = shard.createEstimator(columnNames);
             estimators.put(key, estimator);
         }
-        return new CandidateSearch(
+        CandidateSearch search = new CandidateSearch(
                         table,
                         shard,
                         demand,
@@ -425,9 +429,8 @@ public final class AggregateSelector {
                         estimator,
                         aggregates.getAggregates(key.table()),
                         repeatCount,
-                        (double) builder.maxAggregationBytes() / BUILD_BYTES_PER_ROW,
-                        seedDates)
-                .findProposal(seed)
+                        (double) builder.maxAggregationBytes() / BUILD_BYTES_PER_ROW, seedDates, aggregates.getRecentVersion());
+ return search.findProposal(seed)
                 .filter(proposal -> aggregates.reserveSpace(proposal, (double)
                         proposal.dates().stream().mapToLong(shard::countRows).sum()))
                 .map(proposal -> new Choice(
@@ -435,7 +438,7 @@ public final class AggregateSelector {
                         proposal,
                         proposal.existing() != null
                                 ? proposal.existing()
-                                : builder.createAggregate(table, shard, proposal.candidate())));
+                                : builder.createAggregate(table, shard, proposal.candidate()), proposal.existing() != null ? null : search.selectWidestPart(proposal.candidate())));
     }
 
     /** Returns whether some sites with rows lack a shape's columns, and may be about to get them. */

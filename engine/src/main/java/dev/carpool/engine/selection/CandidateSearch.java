@@ -1,5 +1,6 @@
 package dev.carpool.engine.selection;
 
+import dev.carpool.engine.scan.ReferenceVersions;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Measure;
@@ -39,13 +40,13 @@ final class CandidateSearch {
 
     private static final double BUILD_COST_PER_PERIOD = 2000;
 
-    /** Moving an aggregate of any size through the versions of 20 minutes. */
-    private static final double COST_PER_AGGREGATE = 8_000_000;
+    /** Moving an aggregate of any size through the versions of half an hour. */
+    private static final double COST_PER_AGGREGATE = 50_000_000;
 
-    /** The same if its lookups must be compiled for each version. */
-    private static final double COST_PER_AGGREGATE_WITH_LOOKUPS = 40_000_000;
+    /** The same if it looks up a column that changes, so that it is compiled and corrected for each change. */
+    private static final double COST_PER_CORRECTED_AGGREGATE = 400_000_000;
 
-    static final double MAX_ROWS_PER_SOURCE_ROW = 0.25;
+    static final double MAX_ROWS_PER_SOURCE_ROW = 0.15;
 
     /** The engine merges rows whose keys fit 62 bits, of which the date and the values that a sample lacks take some. */
     private static final double MAX_KEY_COUNT = 0x1p54;
@@ -72,13 +73,14 @@ final class CandidateSearch {
     private final double maxPeriodRows;
     private final IntRanges seedDates;
     private final double rowsPerDate;
+ private final long recentVersion;
 
     /**
      * An aggregate, and the dates on which it saves more than it costs.
      *
      * @param existing null for a new aggregate
      * @param savings the expected savings on the dates
-     * @param gain the savings minus the cost of building
+     * @param gain the savings minus the costs of building and of maintaining
      */
     record Proposal(
             Demand.Candidate candidate,
@@ -91,6 +93,7 @@ final class CandidateSearch {
      * @param shard the sites that the aggregate will have
      * @param shapes those of the demand, the most expensive first
      * @param seedDates dates with rows, on which the aggregate's columns must be held
+     * @param recentVersion a reference column that has changed since this version is expected to change again
      */
     CandidateSearch(
             ScanSource.StoredRows table,
@@ -101,7 +104,7 @@ final class CandidateSearch {
             List<MaterializedAggregate> aggregates,
             double repeatCount,
             double maxPeriodRows,
-            IntRanges seedDates) {
+            IntRanges seedDates, long recentVersion) {
         this.table = table;
         this.shard = shard;
         this.demand = demand;
@@ -111,6 +114,7 @@ final class CandidateSearch {
         this.repeatCount = repeatCount;
         this.maxPeriodRows = maxPeriodRows;
         this.seedDates = seedDates;
+ this.recentVersion = recentVersion;
         rowsPerDate =
                 Math.max(1, seedDates.stream().mapToLong(shard::countRows).max().orElse(1));
     }
@@ -141,7 +145,7 @@ final class CandidateSearch {
                 .map(aggregate -> evaluateCandidate(Demand.Candidate.of(aggregate), aggregate));
         // A further aggregate has its own maintenance, so it must be clearly better than an extension.
         return Stream.concat(extensions, widened)
-                .filter(proposal -> !proposal.dates().isEmpty() && proposal.gain() > getMaintenanceCost(proposal))
+                .filter(proposal -> !proposal.dates().isEmpty() && proposal.gain() > 0)
                 .max(Comparator.comparingDouble(proposal -> proposal.gain() * (proposal.existing() == null ? 1 : 1.5)))
                 .map(proposal -> proposal.existing() == null ? addCommonElements(proposal) : proposal)
                 .filter(proposal -> proposal.existing() != null
@@ -154,11 +158,16 @@ final class CandidateSearch {
                                                 .equals(proposal.candidate().shape())));
     }
 
-    private static double getMaintenanceCost(Proposal proposal) {
-        if (proposal.existing() != null) {
-            return 0;
-        }
-        return proposal.candidate().shape().hasLookups() ? COST_PER_AGGREGATE_WITH_LOOKUPS : COST_PER_AGGREGATE;
+    /** Returns a candidate with only its two dimensions that have the most values. */
+    Demand.Candidate selectWidestPart(Demand.Candidate candidate) {
+        return new Demand.Candidate(
+                new Shape(estimator.selectWidest(table, candidate.shape().dimensions(), new GroupEstimator.Grain(candidate.hasSiteKey(), candidate.periodLength())), Set.of()),
+                candidate.hasSiteKey(), candidate.periodLength(), candidate.rowsPerSourceRow());
+    }
+
+    private double getMaintenanceCost(Shape shape) {
+        boolean isCorrected = ReferenceVersions.of(shape.streamExpressions(), table.context().references()).hasChangeAfter(recentVersion);
+        return isCorrected ? COST_PER_CORRECTED_AGGREGATE : COST_PER_AGGREGATE;
     }
 
     /** A moved key is likely to hold some minimum or maximum on every date, so those are stored without lookups. */
@@ -209,6 +218,7 @@ final class CandidateSearch {
         for (Shape addition : additions) {
             Shape union = best.shape().union(addition);
             if (!best.shape().covers(addition)
+ && getMaintenanceCost(union) == getMaintenanceCost(candidate.shape())
                     && shard.getReadableDates(getColumnNames(union)).containsAll(proposal.dates())) {
                 best = estimateCandidate(union, candidate.hasSiteKey(), candidate.periodLength())
                         .filter(wider -> wider.rowsPerSourceRow() <= FREE_GROWTH * candidate.rowsPerSourceRow())
@@ -266,7 +276,7 @@ final class CandidateSearch {
             }
             double keyCount = estimator.multiplyValueCounts(table, shape.dimensions(), grain) * (hasSiteKey ? shard.getSites().size() : 1);
             return (keyCount <= MAX_KEY_COUNT && ratio <= MAX_ROWS_PER_SOURCE_ROW && ratio * rowCount <= maxPeriodRows)
-                    ? Optional.of(new Demand.Candidate(shape, hasSiteKey, periodLength, ratio))
+                    ? Optional.of(new Demand.Candidate(shape, hasSiteKey, periodLength, ratio)).filter(candidate -> !demand.includesFailure(candidate))
                     : Optional.empty();
         } catch (UnsupportedAggregationException e) {
             return Optional.empty();
@@ -337,7 +347,7 @@ final class CandidateSearch {
                 existing,
                 dates,
                 dates.isEmpty() ? bestSavings : totalSavings,
-                dates.isEmpty() ? bestGain : totalGain);
+                (dates.isEmpty() ? bestGain : totalGain) - (existing == null ? getMaintenanceCost(candidate.shape()) : 0));
     }
 
     static Set<String> getColumnNames(Shape shape) {

@@ -1,5 +1,9 @@
 package dev.carpool.engine.selection;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Set;
+import java.util.HashSet;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.engine.aggregate.DecayingSum;
@@ -22,7 +26,9 @@ import java.util.stream.Stream;
 /** The costs of reads of one table at one shard, by shape and week, in scanned rows. It is not thread-safe. */
 final class Demand {
     private static final int MAX_SHAPE_COUNT = 2000;
+ private static final int MAX_FAILED_COUNT = 64;
 
+    private final double firstReadWeight;
     private final Map<Shape, Map<Cell, Cost>> costsByShape = new HashMap<>();
 
     /** The cost at which no aggregate repaid its build for a shape. */
@@ -32,6 +38,12 @@ final class Demand {
     private final Map<Object, Integer> elementIndexes = new HashMap<>();
 
     private final IdentityHashMap<Shape, BitSet> elementsByShape = new IdentityHashMap<>();
+
+    /** The dimensions and the measures of the reads so far. */
+    private final Set<Object> seenElements = new HashSet<>();
+
+    /** The widest dimensions of the builds that have failed, mostly because a sample hid how many groups they form. */
+    private final Deque<Candidate> failedCandidates = new ArrayDeque<>();
 
     private long decayNanos = System.nanoTime();
 
@@ -73,19 +85,23 @@ final class Demand {
         }
     }
 
+    Demand(SelectionLimits limits) {
+        firstReadWeight = limits.getFirstReadWeight();
+    }
+
     /**
      * Adds what a read costs at a shard, given its aggregates.
      *
      * @param shard the sites that have rows
      */
     void addRead(ObservedRead read, ShardRows shard, List<MaterializedAggregate> aggregates) {
+        boolean hasNewElement = seenElements.addAll(streamElements(read.shape).toList());
+        double rowCost = read.rowCost * (hasNewElement ? firstReadWeight : 1);
         for (ReadPlan.Region region : read.regions) {
             IntRanges siteIds = region.siteIds().intersect(shard.getSiteIds());
             IntRanges dates = region.dates().intersect(shard.getDates());
             if (!siteIds.isEmpty() && !dates.isEmpty()) {
-                addRegion(
-                        read,
-                        shard,
+                addRegion(read, rowCost, shard,
                         siteIds,
                         dates,
                         region.dates(),
@@ -131,6 +147,20 @@ final class Demand {
         rejectedCosts.put(shape, getCost(shape));
     }
 
+    void recordFailure(Candidate candidate) {
+        failedCandidates.addLast(candidate);
+        if (failedCandidates.size() > MAX_FAILED_COUNT) {
+            failedCandidates.removeFirst();
+        }
+    }
+
+    /** Returns whether a candidate has at least the rows of one whose build has failed. */
+    boolean includesFailure(Candidate candidate) {
+        return failedCandidates.stream()
+                .anyMatch(failed -> candidate.isFineEnough(failed.hasSiteKey(), failed.periodLength())
+                        && candidate.shape().covers(failed.shape()));
+    }
+
     /** Returns the cost that a candidate would have avoided, by the first date of each part of a week within a month. */
     Map<Integer, Double> computeSavings(Candidate candidate) {
         Map<Integer, Double> savings = new HashMap<>();
@@ -173,14 +203,15 @@ final class Demand {
         if (costsByShape.size() > MAX_SHAPE_COUNT) {
             listShapes().stream().skip(MAX_SHAPE_COUNT / 2).forEach(costsByShape::remove);
         }
+        seenElements.clear();
+        costsByShape.keySet().stream().flatMap(Demand::streamElements).forEach(seenElements::add);
         elementIndexes.clear();
         elementsByShape.clear();
         rejectedCosts.keySet().retainAll(costsByShape.keySet());
         rejectedCosts.replaceAll((_, cost) -> cost * weight);
     }
 
-    private void addRegion(
-            ObservedRead read,
+    private void addRegion(ObservedRead read, double rowCost,
             ShardRows shard,
             IntRanges siteIds,
             IntRanges dates,
@@ -213,7 +244,7 @@ final class Demand {
                 }
             }
             Cost cost = costs.computeIfAbsent(cell, _ -> new Cost());
-            double rowCount = read.rowCost * (double) shard.countRows(date);
+            double rowCount = rowCost * (double) shard.countRows(date);
             cost.current += rowCount * ratio;
             cost.unreduced += rowCount * siteCost;
         });
@@ -246,8 +277,12 @@ final class Demand {
 
     private BitSet indexElements(Shape shape) {
         BitSet elements = new BitSet();
-        Stream.concat(shape.dimensions().stream(), shape.measures().stream())
+        streamElements(shape)
                 .forEach(element -> elements.set(elementIndexes.computeIfAbsent(element, _ -> elementIndexes.size())));
         return elements;
+    }
+
+    private static Stream<Object> streamElements(Shape shape) {
+        return Stream.concat(shape.dimensions().stream(), shape.measures().stream());
     }
 }

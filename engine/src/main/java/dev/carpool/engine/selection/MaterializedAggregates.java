@@ -34,7 +34,8 @@ public final class MaterializedAggregates {
     public static final Duration MAINTENANCE_TIMEOUT = Duration.ofMinutes(20);
 
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(70);
-    private static final int MAX_AGGREGATE_COUNT = 256;
+    private static final Duration SAMPLE_INTERVAL = Duration.ofMinutes(1);
+ private static final int MAX_AGGREGATE_COUNT = 256;
     private static final double POOL_SHARE = 0.35;
     private static final double BYTES_PER_COLUMN = 2;
 
@@ -47,6 +48,9 @@ public final class MaterializedAggregates {
     private volatile Map<String, List<MaterializedAggregate>> aggregatesByTable = Map.of();
     private volatile long catalogVersion;
     private volatile long announcedVersion;
+
+    /** The first announced version of each recent interval. */
+    private final Cache<Long, Long> recentVersions = Caffeine.newBuilder().expireAfterWrite(MAINTENANCE_TIMEOUT).executor(Runnable::run).build();
 
     /** Identifies the result of a fragment at any version. */
     public record ResultKey(AggregateDefinition fragment, ReadPlan.Region region) {}
@@ -79,8 +83,12 @@ public final class MaterializedAggregates {
         return Math.max(readVersion, announcedVersion);
     }
 
-    @Nullable
-    public MaterializedAggregate findResult(ResultKey key) {
+    /** Returns the first version that was announced within {@link #MAINTENANCE_TIMEOUT}, or Long.MAX_VALUE. */
+    long getRecentVersion() {
+        return recentVersions.asMap().values().stream().reduce(Long.MAX_VALUE, Math::min);
+    }
+
+    @Nullable public MaterializedAggregate findResult(ResultKey key) {
         return results.getIfPresent(key);
     }
 
@@ -124,6 +132,7 @@ public final class MaterializedAggregates {
      */
     public void advance(long version, Function<String, Inputs> getInputs, WorkerPool workers, Runnable awaitTurn) {
         announcedVersion = version;
+ var _ = recentVersions.get(System.nanoTime() / SAMPLE_INTERVAL.toNanos(), _ -> version);
         removeUnusable();
         List<MaterializedAggregate> active = listMaintained();
         Queue<MaterializedAggregate> remaining = new ConcurrentLinkedQueue<>(active);

@@ -22,4 +22,12 @@ public record SelectionLimits(
         return new SelectionLimits(
                 80_000 / repeatCount, 800_000 / repeatCount, 600_000_000, 150_000, (double) repeatCount, true);
     }
+
+    /**
+     * Returns the weight of the first read with some dimension or measure, such as a comparison with a literal that may never
+     * recur. It is small unless reads are expected to recur hundreds of times.
+     */
+    double getFirstReadWeight() {
+        return expectedRepeatCount / (expectedRepeatCount + 200);
+    }
 }
