@@ -1,7 +1,5 @@
 package dev.carpool.engine.aggregate;
 
-import java.util.stream.Collectors;
-import java.util.Comparator;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Source;
@@ -11,12 +9,14 @@ import dev.carpool.engine.scan.GatheredBlock;
 import dev.carpool.engine.scan.ScanSource;
 import dev.carpool.storage.segment.ColumnBatches;
 import dev.carpool.transport.codec.ColumnVector;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Estimates the number of groups that some dimensions form, from samples of the rows of a period. It is not thread-safe. */
@@ -79,14 +79,16 @@ public final class GroupEstimator {
     /** Returns the product of the numbers of values that the dimensions have in the sample. */
     public double multiplyValueCounts(ScanSource.StoredRows table, Set<Expression> dimensions, Grain grain) {
         return dimensions.stream()
-                .mapToDouble(dimension -> getFrequencies(table, Set.of(dimension), grain).groupCount())
+                .mapToDouble(dimension ->
+                        getFrequencies(table, Set.of(dimension), grain).groupCount())
                 .reduce(1, (product, count) -> product * count);
     }
 
     /** Returns the two dimensions with the most values. */
     public Set<Expression> selectWidest(ScanSource.StoredRows table, Set<Expression> dimensions, Grain grain) {
         return dimensions.stream()
-                .sorted(Comparator.comparingInt(dimension -> -getFrequencies(table, Set.of(dimension), grain).groupCount()))
+                .sorted(Comparator.comparingInt(dimension ->
+                        -getFrequencies(table, Set.of(dimension), grain).groupCount()))
                 .limit(2)
                 .collect(Collectors.toSet());
     }

@@ -1,8 +1,8 @@
 package dev.carpool.engine.aggregate;
 
-import dev.carpool.core.expression.Expression.Column;
-import java.util.function.LongPredicate;
+import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateRows;
+import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.engine.scan.ComputeCaches;
 import dev.carpool.engine.scan.Split;
 import dev.carpool.storage.columnar.Aggregation;
@@ -14,15 +14,14 @@ import dev.carpool.storage.columnar.PackedColumn;
 import dev.carpool.storage.columnar.RowRanges;
 import dev.carpool.storage.columnar.Sized;
 import dev.carpool.transport.codec.multiset.LongIndex;
-import dev.carpool.core.IntRanges;
 import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -40,7 +39,8 @@ record PositiveRows(ComputeCaches caches, AggregateFormat format, ColumnForm sea
     private record RemovedKey(long value, long hash) {}
 
     /** It stays the same while only other dates lose rows. */
-    private record CacheKey(ColumnBlock rows, ColumnForm searchedKey, Map<Integer, Set<RemovedKey>> removedKeysByDate) {}
+    private record CacheKey(
+            ColumnBlock rows, ColumnForm searchedKey, Map<Integer, Set<RemovedKey>> removedKeysByDate) {}
 
     /**
      * A block, divided by whether a row has a removed key.
@@ -74,7 +74,9 @@ record PositiveRows(ComputeCaches caches, AggregateFormat format, ColumnForm sea
 
     List<Split> listSplits(List<Revision.Piece> pieces) {
         Map<Integer, Set<RemovedKey>> removedKeysByDate = new HashMap<>();
-        pieces.stream().filter(Revision.Piece::isSigned).forEach(piece -> collectRemovedKeys(piece.rows(), removedKeysByDate));
+        pieces.stream()
+                .filter(Revision.Piece::isSigned)
+                .forEach(piece -> collectRemovedKeys(piece.rows(), removedKeysByDate));
         List<Split> splits = new ArrayList<>();
         Aggregation merge = format.startMerge();
         for (Revision.Piece piece : pieces) {
@@ -84,8 +86,8 @@ record PositiveRows(ComputeCaches caches, AggregateFormat format, ColumnForm sea
             if (ownKeys.isEmpty()) {
                 splits.add(new Split(rows, () -> rows, piece.dates()));
             } else {
-                DividedBlock divided = (DividedBlock)
-                        caches.getTemporary().get(new CacheKey(rows, searchedKey, ownKeys), _ -> divideBlock(rows, ownKeys));
+                DividedBlock divided = (DividedBlock) caches.getTemporary()
+                        .get(new CacheKey(rows, searchedKey, ownKeys), _ -> divideBlock(rows, ownKeys));
                 merge.add(divided.matchingRows(), piece.dates());
                 splits.add(new Split(divided, divided::otherRows, piece.dates()));
             }
@@ -100,7 +102,9 @@ record PositiveRows(ComputeCaches caches, AggregateFormat format, ColumnForm sea
         for (int run = 0; run < runs.getRunCount(); run++) {
             int[] removedRows = selectRows(rows, run, ROW_COUNT, rowCount -> rowCount < 0);
             if (removedRows.length > 0) {
-                removedKeysByDate.computeIfAbsent(runs.getDate(run), _ -> new HashSet<>()).addAll(readKeys(rows, removedRows));
+                removedKeysByDate
+                        .computeIfAbsent(runs.getDate(run), _ -> new HashSet<>())
+                        .addAll(readKeys(rows, removedRows));
             }
         }
     }
@@ -133,17 +137,21 @@ record PositiveRows(ComputeCaches caches, AggregateFormat format, ColumnForm sea
     /** Keys with equal hashes are merged together, which changes no result. */
     private List<RemovedKey> readKeys(ColumnBlock block, int[] rows) {
         long[] hashes = new long[rows.length];
-        for (Column key : AggregateRows.getColumns(format.definition).subList(0, format.definition.keys().size())) {
+        for (Column key : AggregateRows.getColumns(format.definition)
+                .subList(0, format.definition.keys().size())) {
             long[] values = block.readRows(format.layout.getIdentityForm(key), rows);
             Arrays.setAll(hashes, index -> (Long.rotateLeft(hashes[index], 29) + values[index]) * HASH_MULTIPLIER);
         }
         long[] values = block.readRows(searchedKey, rows);
-        return IntStream.range(0, rows.length).mapToObj(index -> new RemovedKey(values[index], hashes[index])).toList();
+        return IntStream.range(0, rows.length)
+                .mapToObj(index -> new RemovedKey(values[index], hashes[index]))
+                .toList();
     }
 
     /** Returns the rows of one date whose value of a column passes a test. */
     private static int[] selectRows(ColumnBlock block, int run, ColumnForm form, LongPredicate filter) {
-        int[] rows = listRows(block.getDateRuns().getStart(run), block.getDateRuns().getStart(run + 1));
+        int[] rows =
+                listRows(block.getDateRuns().getStart(run), block.getDateRuns().getStart(run + 1));
         long[] values = block.readRows(form, rows);
         int count = 0;
         for (int index = 0; index < values.length; index++) {

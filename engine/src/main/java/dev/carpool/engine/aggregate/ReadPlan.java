@@ -1,7 +1,5 @@
 package dev.carpool.engine.aggregate;
 
-import dev.carpool.storage.columnar.ColumnForm;
-import dev.carpool.engine.scan.Split;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.AggregateRows;
@@ -20,7 +18,9 @@ import dev.carpool.engine.scan.Scan;
 import dev.carpool.engine.scan.ScanSource;
 import dev.carpool.engine.scan.Shape;
 import dev.carpool.engine.scan.SiteBlocks;
+import dev.carpool.engine.scan.Split;
 import dev.carpool.storage.columnar.AggregationPlan;
+import dev.carpool.storage.columnar.ColumnForm;
 import dev.carpool.storage.columnar.UnsupportedAggregationException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -80,7 +80,8 @@ public record ReadPlan(List<AggregateRead> reads, List<Region> remainder) {
 
         /** Returns the {@link PositiveRows} of the pieces. {@code key} is one of their columns of numbers. */
         public List<Split> listPositiveRows(ComputeContext context, Column key) {
-            return new PositiveRows(context.caches(), aggregate.format, new ColumnForm(key.name(), null, null)).listSplits(pieces);
+            return new PositiveRows(context.caches(), aggregate.format, new ColumnForm(key.name(), null, null))
+                    .listSplits(pieces);
         }
 
         private List<Scan> createScans(ComputeContext context, AggregateDefinition target, long maxScanCost) {

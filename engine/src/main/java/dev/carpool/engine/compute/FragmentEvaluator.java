@@ -244,7 +244,7 @@ public final class FragmentEvaluator implements AutoCloseable {
         ComputeContext context = new ComputeContext(catalog, aggregator, caches, request.references());
         try (TablePlanner planner = caches.isRetaining() && request.fragment().source() instanceof Source.Table table
                 ? materialization.findPlanner(new ScanSource.StoredRows(context, table), request, tasks)
- : null) {
+                : null) {
             if (caches.isRetaining() && !request.aggregateRows().isEmpty()) {
                 materialization.deferRead(context, request);
             }

@@ -1,12 +1,10 @@
 package dev.carpool.engine.compute;
 
-import dev.carpool.core.expression.Expression.Column;
-import dev.carpool.engine.aggregate.ReadPlan;
-import io.micrometer.core.instrument.Counter;
-import java.util.function.Supplier;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.engine.aggregate.ReadPlan;
 import dev.carpool.engine.compute.FragmentEvaluator.Request;
 import dev.carpool.engine.scan.ComputeContext;
 import dev.carpool.engine.scan.ComputeMetrics;
@@ -19,6 +17,7 @@ import dev.carpool.storage.columnar.Block;
 import dev.carpool.storage.columnar.GroupedValues;
 import dev.carpool.storage.columnar.UnsupportedAggregationException;
 import dev.carpool.storage.columnar.ValueSets;
+import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -158,9 +158,11 @@ final class GroupedValueScan {
     private boolean planInputs(@Nullable TablePlanner planner) {
         if (!request.aggregateRows().isEmpty()) {
             ScanSource source = new ScanSource.SharedAggregateRows(context, request.sharedAggregate());
-            if (!addSites(source, request.aggregateRows().stream()
-                    .map(input -> source.listBlocks(input.siteId(), input.aggregateRows()))
-                    .toList())) {
+            if (!addSites(
+                    source,
+                    request.aggregateRows().stream()
+                            .map(input -> source.listBlocks(input.siteId(), input.aggregateRows()))
+                            .toList())) {
                 return false;
             }
         }
@@ -172,9 +174,11 @@ final class GroupedValueScan {
         }
         ScanSource source = new ScanSource.StoredRows(context, table);
         if (planner == null) {
-            return addSites(source, request.rows().stream()
-                    .map(input -> source.listBlocks(input.siteId(), input.getRows(table.name())))
-                    .toList());
+            return addSites(
+                    source,
+                    request.rows().stream()
+                            .map(input -> source.listBlocks(input.siteId(), input.getRows(table.name())))
+                            .toList());
         }
         TablePlanner.Sources sources = planner.findSources();
         if (!sources.plan().reads().stream().allMatch(read -> addAggregate(read, planner.getContext()))

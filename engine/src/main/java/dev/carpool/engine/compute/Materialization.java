@@ -53,8 +53,8 @@ final class Materialization {
     /** Returns null if no aggregate can serve the request's rows of a table. */
     @Nullable
     TablePlanner findPlanner(ScanSource.StoredRows table, FragmentEvaluator.Request request, RequestTasks tasks) {
- AggregateDefinition fragment = request.fragment();
- ReplicaSource replicas = request.replicas();
+        AggregateDefinition fragment = request.fragment();
+        ReplicaSource replicas = request.replicas();
         if (replicas == null
                 || table.hasUniqueKeys(fragment)
                 || !AggregateFormat.isMaintainable(table, fragment.measures())) {
@@ -84,8 +84,8 @@ final class Materialization {
                 new Inputs(withReferences, database, version, snapshots, replicas),
                 fragment,
                 rowsBySite,
- tasks);
- }
+                tasks);
+    }
 
     /** Records the dates on which a request has read aggregate rows, because some columns are not held. */
     void deferRead(ComputeContext context, FragmentEvaluator.Request request) {

@@ -1,7 +1,5 @@
 package dev.carpool.engine.compute;
 
-import java.util.Optional;
-import dev.carpool.engine.scan.ComputeContext;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.expression.Expression.Column;
@@ -12,6 +10,7 @@ import dev.carpool.engine.aggregate.MaterializedAggregate;
 import dev.carpool.engine.aggregate.Periods;
 import dev.carpool.engine.aggregate.ReadPlan;
 import dev.carpool.engine.aggregate.Revision;
+import dev.carpool.engine.scan.ComputeContext;
 import dev.carpool.engine.scan.ComputeMetrics;
 import dev.carpool.engine.scan.ScanSource;
 import dev.carpool.engine.scan.Shape;
@@ -26,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 final class TablePlanner implements ScanPlan.Planner, AutoCloseable {
     /** Plans are created ahead of all queued reads, so a dearer catch-up of a kept result waits for its read's turn. */
     private static final long MAX_IMMEDIATE_CATCH_UP_ROWS = 2_000_000;
+
+    /** A result with lookups costs this many times more to catch up, so only a dearer read keeps one. */
+    private static final int LOOKUP_CATCH_UP_FACTOR = 5;
 
     private final MaterializedAggregates aggregates;
     private final AggregateSelector selector;
@@ -45,8 +48,8 @@ final class TablePlanner implements ScanPlan.Planner, AutoCloseable {
     private final Map<Integer, SiteRows> rowsBySite;
 
     private final RequestTasks tasks;
- private volatile long plannedCost;
- private volatile long generation;
+    private volatile long plannedCost;
+    private volatile long generation;
     private volatile boolean hasDeferredCatchUp;
     private volatile @Nullable ObservedRead observed;
 
@@ -74,7 +77,7 @@ final class TablePlanner implements ScanPlan.Planner, AutoCloseable {
             Inputs inputs,
             AggregateDefinition fragment,
             Map<Integer, SiteRows> rowsBySite,
- RequestTasks tasks) {
+            RequestTasks tasks) {
         this.aggregates = aggregates;
         this.selector = selector;
         this.limits = limits;
@@ -83,7 +86,7 @@ final class TablePlanner implements ScanPlan.Planner, AutoCloseable {
         this.table = inputs.table();
         this.fragment = fragment;
         this.rowsBySite = rowsBySite;
- this.tasks = tasks;
+        this.tasks = tasks;
     }
 
     /** Returns the context in which to compute the fragment from aggregates. */
@@ -102,7 +105,8 @@ final class TablePlanner implements ScanPlan.Planner, AutoCloseable {
         Sources sources = findSources();
         long cost = sources.cost();
         ResultRecorder recorder = null;
-        if (sources.onlyRegion() != null && cost > limits.minResultRows()) {
+        if (sources.onlyRegion() != null
+                && cost / (sources.shape().hasLookups() ? LOOKUP_CATCH_UP_FACTOR : 1) > limits.minResultRows()) {
             MaterializedAggregates.ResultKey key = new MaterializedAggregates.ResultKey(fragment, sources.onlyRegion());
             MaterializedAggregate result = aggregates.findResult(key);
             Revision revision =
@@ -119,11 +123,12 @@ final class TablePlanner implements ScanPlan.Planner, AutoCloseable {
             recorder = new ResultRecorder(aggregates, key, inputs, cost);
         }
         ScanPlan scans = new ScanPlan(
-                sources.plan().createScans(
-                        table,
-                        recorder == null ? fragment : recorder.format.getDefinition(),
-                        sources.sites(),
-                        sizes.minTaskRows()),
+                sources.plan()
+                        .createScans(
+                                table,
+                                recorder == null ? fragment : recorder.format.getDefinition(),
+                                sources.sites(),
+                                sizes.minTaskRows()),
                 recorder);
         recordRead(sources);
         return scans;
@@ -150,8 +155,10 @@ final class TablePlanner implements ScanPlan.Planner, AutoCloseable {
     /** Credits the aggregates of a read that will run, and counts it as demand for others. */
     void recordRead(Sources sources) {
         sources.plan().reads().forEach(ReadPlan.AggregateRead::recordSavings);
- plannedCost = sources.cost();
-        if (observed == null && sources.cost() >= limits.minObservedRows() && !sources.shape().hasTimestampBound()) {
+        plannedCost = sources.cost();
+        if (observed == null
+                && sources.cost() >= limits.minObservedRows()
+                && !sources.shape().hasTimestampBound()) {
             ObservedRead read = new ObservedRead(
                     inputs, fragment, sources.shape(), sources.dateGroups(), sources.regions(), sources.cost());
             observed = read;
@@ -171,7 +178,7 @@ final class TablePlanner implements ScanPlan.Planner, AutoCloseable {
         ObservedRead read = observed;
         if (read != null) {
             selector.finishWaiting(read);
- selector.addPastRead(read.withMeasuredCost(tasks.getWorkerNanos(), plannedCost));
+            selector.addPastRead(read.withMeasuredCost(tasks.getWorkerNanos(), plannedCost));
         }
     }
 

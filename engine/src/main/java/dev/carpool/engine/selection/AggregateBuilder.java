@@ -1,6 +1,5 @@
 package dev.carpool.engine.selection;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.AggregateRows;
@@ -25,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
@@ -80,7 +80,9 @@ public record AggregateBuilder(WorkerPool workers, TaskSizes sizes, SelectionLim
             long version,
             LongFunction<Inputs> getInputs,
             List<MaterializedAggregate> ancestors,
-            int workerCount, BooleanSupplier isStopped, AtomicBoolean isOversized) {
+            int workerCount,
+            BooleanSupplier isStopped,
+            AtomicBoolean isOversized) {
         Inputs unfixed = getInputs.apply(version);
         ShardRows shard = unfixed.openSites(aggregate.getSiteIds());
         Inputs inputs = unfixed.fixSites(shard.getSites());
@@ -89,7 +91,7 @@ public record AggregateBuilder(WorkerPool workers, TaskSizes sizes, SelectionLim
         ReferenceVersions references = format.getReferenceVersions(inputs.getReferences());
         List<Revision.Piece> pieces = Collections.synchronizedList(new ArrayList<>());
         record Outcome(IntRanges triedDates, IntRanges builtDates) {}
- 
+
         List<Outcome> outcomes = workers.callEach(
                 Periods.listPeriods(dates, aggregate.getPartitionLength()).reversed(), workerCount, period -> {
                     if (isStopped.getAsBoolean()) {
@@ -131,7 +133,9 @@ public record AggregateBuilder(WorkerPool workers, TaskSizes sizes, SelectionLim
             MaterializedAggregate aggregate,
             Inputs inputs,
             ShardRows shard,
-            List<MaterializedAggregate> ancestors, IntRanges dates, AtomicBoolean isOversized) {
+            List<MaterializedAggregate> ancestors,
+            IntRanges dates,
+            AtomicBoolean isOversized) {
         AggregateFormat format = aggregate.getFormat();
         // A partition of months is one month, so it has no week that spans two.
         ReadPlan plan = ReadPlan.create(
@@ -150,16 +154,15 @@ public record AggregateBuilder(WorkerPool workers, TaskSizes sizes, SelectionLim
         List<Revision.Piece> pieces = new ArrayList<>();
         // A sample can underestimate the groups severalfold.
         long maxRowCount = limits.partitionRows()
-                + (long) (2 * CandidateSearch.MAX_ROWS_PER_SOURCE_ROW * (double) dates.stream().mapToLong(shard::countRows).sum());
+                + (long) (2
+                        * CandidateSearch.MAX_ROWS_PER_SOURCE_ROW
+                        * (double) dates.stream().mapToLong(shard::countRows).sum());
         long maxBytes = Math.min(sizes.maxFlushBytes(), maxAggregationBytes / 2);
         PartialAggregateRows output = new PartialAggregateRows(
-                maxBytes,
-                aggregate.hasSiteKey() ? sizes.maxSharedBytes() : maxBytes,
-                () -> {},
-                (rows, isSigned) -> {
+                maxBytes, aggregate.hasSiteKey() ? sizes.maxSharedBytes() : maxBytes, () -> {}, (rows, isSigned) -> {
                     pieces.add(new Revision.Piece(format.convertRows(rows), dates, isSigned));
                     if (Revision.countRows(pieces) > maxRowCount) {
- isOversized.set(true);
+                        isOversized.set(true);
                         throw new UnsupportedAggregationException("A partition exceeds maxRowCount=" + maxRowCount);
                     }
                 });

@@ -1,6 +1,5 @@
 package dev.carpool.engine.selection;
 
-import org.jspecify.annotations.Nullable;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Scheduler;
@@ -36,6 +35,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -101,7 +101,11 @@ public final class AggregateSelector {
     private record Requested(AggregateDescription description, Inputs inputs) {}
 
     /** {@code widestPart} has only the proposal's two dimensions with the most values, or is null for an extension. */
-    private record Choice(ShardRows shard, CandidateSearch.Proposal proposal, MaterializedAggregate aggregate, Demand.@Nullable Candidate widestPart) {}
+    private record Choice(
+            ShardRows shard,
+            CandidateSearch.Proposal proposal,
+            MaterializedAggregate aggregate,
+            Demand.@Nullable Candidate widestPart) {}
 
     public AggregateSelector(MaterializedAggregates aggregates, AggregateBuilder builder, SelectionLimits limits) {
         this.aggregates = aggregates;
@@ -204,7 +208,11 @@ public final class AggregateSelector {
     private void selectUntilIdle() {
         long historyNanos = System.nanoTime();
         long examinedCost = 0;
-        while (!isClosed && !(queuedReads.isEmpty() && unprocessedReads.isEmpty() && unexaminedInputs.isEmpty() && requests.isEmpty())) {
+        while (!isClosed
+                && !(queuedReads.isEmpty()
+                        && unprocessedReads.isEmpty()
+                        && unexaminedInputs.isEmpty()
+                        && requests.isEmpty())) {
             long cost = queuedCost.get();
             Duration elapsed = Duration.ofNanos(System.nanoTime() - historyNanos);
             if (cost / builder.workers().getWorkerCount() > limits.minQueuedRows()
@@ -261,7 +269,14 @@ public final class AggregateSelector {
                     && aggregates.reserveSpace(proposal, (double)
                             dates.stream().mapToLong(shard::countRows).sum())) {
                 var _ = builder.buildDates(
-                        aggregate, dates, inputs.version(), inputs::moveTo, held, workerCount, isStopped, new AtomicBoolean());
+                        aggregate,
+                        dates,
+                        inputs.version(),
+                        inputs::moveTo,
+                        held,
+                        workerCount,
+                        isStopped,
+                        new AtomicBoolean());
                 aggregates.addAggregate(aggregate);
             }
         } catch (UnsupportedAggregationException e) {
@@ -331,14 +346,17 @@ public final class AggregateSelector {
         CandidateSearch.Proposal proposal = choice.proposal();
         long startNanos = System.nanoTime();
         IntRanges triedDates = proposal.dates();
- AtomicBoolean isOversized = new AtomicBoolean();
+        AtomicBoolean isOversized = new AtomicBoolean();
         try {
             triedDates = builder.buildDates(
                     choice.aggregate(),
                     proposal.dates(),
                     inputs.version(),
                     inputs::moveTo,
-                    aggregates.getAggregates(key.table()), workerCount, isStopped, isOversized);
+                    aggregates.getAggregates(key.table()),
+                    workerCount,
+                    isStopped,
+                    isOversized);
             if (choice.widestPart() != null && isOversized.get()) {
                 demand.recordFailure(choice.widestPart());
             }
@@ -422,15 +440,17 @@ public final class AggregateSelector {
             estimators.put(key, estimator);
         }
         CandidateSearch search = new CandidateSearch(
-                        table,
-                        shard,
-                        demand,
-                        shapes,
-                        estimator,
-                        aggregates.getAggregates(key.table()),
-                        repeatCount,
-                        (double) builder.maxAggregationBytes() / BUILD_BYTES_PER_ROW, seedDates, aggregates.getRecentVersion());
- return search.findProposal(seed)
+                table,
+                shard,
+                demand,
+                shapes,
+                estimator,
+                aggregates.getAggregates(key.table()),
+                repeatCount,
+                (double) builder.maxAggregationBytes() / BUILD_BYTES_PER_ROW,
+                seedDates,
+                aggregates.getRecentVersion());
+        return search.findProposal(seed)
                 .filter(proposal -> aggregates.reserveSpace(proposal, (double)
                         proposal.dates().stream().mapToLong(shard::countRows).sum()))
                 .map(proposal -> new Choice(
@@ -438,7 +458,8 @@ public final class AggregateSelector {
                         proposal,
                         proposal.existing() != null
                                 ? proposal.existing()
-                                : builder.createAggregate(table, shard, proposal.candidate()), proposal.existing() != null ? null : search.selectWidestPart(proposal.candidate())));
+                                : builder.createAggregate(table, shard, proposal.candidate()),
+                        proposal.existing() != null ? null : search.selectWidestPart(proposal.candidate())));
     }
 
     /** Returns whether some sites with rows lack a shape's columns, and may be about to get them. */

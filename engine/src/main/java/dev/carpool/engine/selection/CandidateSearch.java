@@ -1,6 +1,5 @@
 package dev.carpool.engine.selection;
 
-import dev.carpool.engine.scan.ReferenceVersions;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Measure;
@@ -10,6 +9,7 @@ import dev.carpool.engine.aggregate.GroupEstimator;
 import dev.carpool.engine.aggregate.MaterializedAggregate;
 import dev.carpool.engine.aggregate.Periods;
 import dev.carpool.engine.aggregate.ShardRows;
+import dev.carpool.engine.scan.ReferenceVersions;
 import dev.carpool.engine.scan.ScanSource;
 import dev.carpool.engine.scan.Shape;
 import dev.carpool.storage.columnar.UnsupportedAggregationException;
@@ -35,8 +35,8 @@ final class CandidateSearch {
     /** A build reads an input row like a read does, and pays this for each of its keys' columns and of its measures. */
     private static final double BUILD_COST_PER_INPUT_VALUE = 0.6;
 
-    /** Hashing, packing and storing a row, and maintaining it. */
-    private static final double BUILD_COST_PER_OUTPUT_ROW = 70;
+    /** Packing and storing a row, and the cache misses of the input rows in a larger hash table. */
+    private static final double BUILD_COST_PER_OUTPUT_ROW = 200;
 
     private static final double BUILD_COST_PER_PERIOD = 2000;
 
@@ -73,7 +73,7 @@ final class CandidateSearch {
     private final double maxPeriodRows;
     private final IntRanges seedDates;
     private final double rowsPerDate;
- private final long recentVersion;
+    private final long recentVersion;
 
     /**
      * An aggregate, and the dates on which it saves more than it costs.
@@ -104,7 +104,8 @@ final class CandidateSearch {
             List<MaterializedAggregate> aggregates,
             double repeatCount,
             double maxPeriodRows,
-            IntRanges seedDates, long recentVersion) {
+            IntRanges seedDates,
+            long recentVersion) {
         this.table = table;
         this.shard = shard;
         this.demand = demand;
@@ -114,7 +115,7 @@ final class CandidateSearch {
         this.repeatCount = repeatCount;
         this.maxPeriodRows = maxPeriodRows;
         this.seedDates = seedDates;
- this.recentVersion = recentVersion;
+        this.recentVersion = recentVersion;
         rowsPerDate =
                 Math.max(1, seedDates.stream().mapToLong(shard::countRows).max().orElse(1));
     }
@@ -161,12 +162,21 @@ final class CandidateSearch {
     /** Returns a candidate with only its two dimensions that have the most values. */
     Demand.Candidate selectWidestPart(Demand.Candidate candidate) {
         return new Demand.Candidate(
-                new Shape(estimator.selectWidest(table, candidate.shape().dimensions(), new GroupEstimator.Grain(candidate.hasSiteKey(), candidate.periodLength())), Set.of()),
-                candidate.hasSiteKey(), candidate.periodLength(), candidate.rowsPerSourceRow());
+                new Shape(
+                        estimator.selectWidest(
+                                table,
+                                candidate.shape().dimensions(),
+                                new GroupEstimator.Grain(candidate.hasSiteKey(), candidate.periodLength())),
+                        Set.of()),
+                candidate.hasSiteKey(),
+                candidate.periodLength(),
+                candidate.rowsPerSourceRow());
     }
 
     private double getMaintenanceCost(Shape shape) {
-        boolean isCorrected = ReferenceVersions.of(shape.streamExpressions(), table.context().references()).hasChangeAfter(recentVersion);
+        boolean isCorrected = ReferenceVersions.of(
+                        shape.streamExpressions(), table.context().references())
+                .hasChangeAfter(recentVersion);
         return isCorrected ? COST_PER_CORRECTED_AGGREGATE : COST_PER_AGGREGATE;
     }
 
@@ -218,7 +228,7 @@ final class CandidateSearch {
         for (Shape addition : additions) {
             Shape union = best.shape().union(addition);
             if (!best.shape().covers(addition)
- && getMaintenanceCost(union) == getMaintenanceCost(candidate.shape())
+                    && getMaintenanceCost(union) == getMaintenanceCost(candidate.shape())
                     && shard.getReadableDates(getColumnNames(union)).containsAll(proposal.dates())) {
                 best = estimateCandidate(union, candidate.hasSiteKey(), candidate.periodLength())
                         .filter(wider -> wider.rowsPerSourceRow() <= FREE_GROWTH * candidate.rowsPerSourceRow())
@@ -265,7 +275,7 @@ final class CandidateSearch {
                 rowsPerDate * periodLength / (hasSiteKey ? shard.getSites().size() : 1);
         try {
             GroupEstimator.Grain grain = new GroupEstimator.Grain(hasSiteKey, periodLength);
- double ratio = estimator.estimateGroupsPerRow(table, shape.dimensions(), grain, rowCount);
+            double ratio = estimator.estimateGroupsPerRow(table, shape.dimensions(), grain, rowCount);
             // An aggregate that exists shows that one with the same keys, or more, is no smaller.
             for (MaterializedAggregate other : aggregates) {
                 if (hasSameGrain(other, hasSiteKey, periodLength)
@@ -274,9 +284,11 @@ final class CandidateSearch {
                     ratio = other.getRowsPerSourceRow();
                 }
             }
-            double keyCount = estimator.multiplyValueCounts(table, shape.dimensions(), grain) * (hasSiteKey ? shard.getSites().size() : 1);
+            double keyCount = estimator.multiplyValueCounts(table, shape.dimensions(), grain)
+                    * (hasSiteKey ? shard.getSites().size() : 1);
             return (keyCount <= MAX_KEY_COUNT && ratio <= MAX_ROWS_PER_SOURCE_ROW && ratio * rowCount <= maxPeriodRows)
-                    ? Optional.of(new Demand.Candidate(shape, hasSiteKey, periodLength, ratio)).filter(candidate -> !demand.includesFailure(candidate))
+                    ? Optional.of(new Demand.Candidate(shape, hasSiteKey, periodLength, ratio))
+                            .filter(candidate -> !demand.includesFailure(candidate))
                     : Optional.empty();
         } catch (UnsupportedAggregationException e) {
             return Optional.empty();
@@ -311,7 +323,10 @@ final class CandidateSearch {
                 .flatMap(Expressions::streamColumns)
                 .distinct()
                 .count();
-        double inputRowCost = 1 + BUILD_COST_PER_INPUT_VALUE * (double) (keyColumnCount + candidate.shape().measures().size());
+        double inputRowCost = 1
+                + BUILD_COST_PER_INPUT_VALUE
+                        * (double)
+                                (keyColumnCount + candidate.shape().measures().size());
         IntRanges dates = IntRanges.EMPTY;
         double totalSavings = 0;
         double totalGain = 0;
@@ -329,9 +344,7 @@ final class CandidateSearch {
             double savings = repeatCount * entry.getValue();
             double gain = savings
                     - BUILD_COST_PER_PERIOD
-                    - rowCount
-                            * (inputRatio * inputRowCost
-                                    + candidate.rowsPerSourceRow() * BUILD_COST_PER_OUTPUT_ROW);
+                    - rowCount * (inputRatio * inputRowCost + candidate.rowsPerSourceRow() * BUILD_COST_PER_OUTPUT_ROW);
             if (rowCount > 0) {
                 bestSavings = gain > bestGain ? savings : bestSavings;
                 bestGain = Math.max(bestGain, gain);
@@ -347,7 +360,8 @@ final class CandidateSearch {
                 existing,
                 dates,
                 dates.isEmpty() ? bestSavings : totalSavings,
-                (dates.isEmpty() ? bestGain : totalGain) - (existing == null ? getMaintenanceCost(candidate.shape()) : 0));
+                (dates.isEmpty() ? bestGain : totalGain)
+                        - (existing == null ? getMaintenanceCost(candidate.shape()) : 0));
     }
 
     static Set<String> getColumnNames(Shape shape) {

@@ -1,9 +1,5 @@
 package dev.carpool.engine.selection;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.Set;
-import java.util.HashSet;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.engine.aggregate.DecayingSum;
@@ -12,21 +8,25 @@ import dev.carpool.engine.aggregate.Periods;
 import dev.carpool.engine.aggregate.ReadPlan;
 import dev.carpool.engine.aggregate.ShardRows;
 import dev.carpool.engine.scan.Shape;
+import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /** The costs of reads of one table at one shard, by shape and week, in scanned rows. It is not thread-safe. */
 final class Demand {
     private static final int MAX_SHAPE_COUNT = 2000;
- private static final int MAX_FAILED_COUNT = 64;
+    private static final int MAX_FAILED_COUNT = 64;
 
     private final double firstReadWeight;
     private final Map<Shape, Map<Cell, Cost>> costsByShape = new HashMap<>();
@@ -101,7 +101,10 @@ final class Demand {
             IntRanges siteIds = region.siteIds().intersect(shard.getSiteIds());
             IntRanges dates = region.dates().intersect(shard.getDates());
             if (!siteIds.isEmpty() && !dates.isEmpty()) {
-                addRegion(read, rowCost, shard,
+                addRegion(
+                        read,
+                        rowCost,
+                        shard,
                         siteIds,
                         dates,
                         region.dates(),
@@ -211,7 +214,9 @@ final class Demand {
         rejectedCosts.replaceAll((_, cost) -> cost * weight);
     }
 
-    private void addRegion(ObservedRead read, double rowCost,
+    private void addRegion(
+            ObservedRead read,
+            double rowCost,
             ShardRows shard,
             IntRanges siteIds,
             IntRanges dates,

@@ -35,7 +35,7 @@ public final class MaterializedAggregates {
 
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(70);
     private static final Duration SAMPLE_INTERVAL = Duration.ofMinutes(1);
- private static final int MAX_AGGREGATE_COUNT = 256;
+    private static final int MAX_AGGREGATE_COUNT = 256;
     private static final double POOL_SHARE = 0.35;
     private static final double BYTES_PER_COLUMN = 2;
 
@@ -50,7 +50,10 @@ public final class MaterializedAggregates {
     private volatile long announcedVersion;
 
     /** The first announced version of each recent interval. */
-    private final Cache<Long, Long> recentVersions = Caffeine.newBuilder().expireAfterWrite(MAINTENANCE_TIMEOUT).executor(Runnable::run).build();
+    private final Cache<Long, Long> recentVersions = Caffeine.newBuilder()
+            .expireAfterWrite(MAINTENANCE_TIMEOUT)
+            .executor(Runnable::run)
+            .build();
 
     /** Identifies the result of a fragment at any version. */
     public record ResultKey(AggregateDefinition fragment, ReadPlan.Region region) {}
@@ -88,7 +91,8 @@ public final class MaterializedAggregates {
         return recentVersions.asMap().values().stream().reduce(Long.MAX_VALUE, Math::min);
     }
 
-    @Nullable public MaterializedAggregate findResult(ResultKey key) {
+    @Nullable
+    public MaterializedAggregate findResult(ResultKey key) {
         return results.getIfPresent(key);
     }
 
@@ -132,7 +136,7 @@ public final class MaterializedAggregates {
      */
     public void advance(long version, Function<String, Inputs> getInputs, WorkerPool workers, Runnable awaitTurn) {
         announcedVersion = version;
- var _ = recentVersions.get(System.nanoTime() / SAMPLE_INTERVAL.toNanos(), _ -> version);
+        var _ = recentVersions.get(System.nanoTime() / SAMPLE_INTERVAL.toNanos(), _ -> version);
         removeUnusable();
         List<MaterializedAggregate> active = listMaintained();
         Queue<MaterializedAggregate> remaining = new ConcurrentLinkedQueue<>(active);

@@ -42,14 +42,28 @@ public final class ObservedRead {
             DateGroups dateGroups,
             List<ReadPlan.Region> regions,
             long cost) {
-        this(inputs, shape, ReadPlan.readsSite(fragment), Shape.isFiltered(fragment, inputs.table().date()) ? FILTERED_ROW_COST : 1, dateGroups, regions, cost);
+        this(
+                inputs,
+                shape,
+                ReadPlan.readsSite(fragment),
+                Shape.isFiltered(fragment, inputs.table().date()) ? FILTERED_ROW_COST : 1,
+                dateGroups,
+                regions,
+                cost);
     }
 
-    private ObservedRead(Inputs inputs, Shape shape, boolean readsSite, double rowCost, DateGroups dateGroups, List<ReadPlan.Region> regions, long cost) {
+    private ObservedRead(
+            Inputs inputs,
+            Shape shape,
+            boolean readsSite,
+            double rowCost,
+            DateGroups dateGroups,
+            List<ReadPlan.Region> regions,
+            long cost) {
         this.inputs = inputs;
         this.shape = shape;
         this.readsSite = readsSite;
- this.rowCost = rowCost;
+        this.rowCost = rowCost;
         this.dateGroups = dateGroups;
         this.regions = regions;
         this.cost = cost;
@@ -57,7 +71,15 @@ public final class ObservedRead {
 
     /** Returns this read with the cost of a row that follows from its CPU time, in which it has read rowCount rows. */
     public ObservedRead withMeasuredCost(long cpuNanos, long rowCount) {
-        double measuredRowCost = (double) (cpuNanos - FIXED_NANOS) / NANOS_PER_COST_UNIT / (double) Math.max(1, rowCount);
-        return new ObservedRead(inputs, shape, readsSite, Math.clamp(measuredRowCost, MIN_ROW_COST, MAX_ROW_COST), dateGroups, regions, cost);
+        double measuredRowCost =
+                (double) (cpuNanos - FIXED_NANOS) / NANOS_PER_COST_UNIT / (double) Math.max(1, rowCount);
+        return new ObservedRead(
+                inputs,
+                shape,
+                readsSite,
+                Math.clamp(measuredRowCost, MIN_ROW_COST, MAX_ROW_COST),
+                dateGroups,
+                regions,
+                cost);
     }
 }

@@ -1,18 +1,18 @@
 package dev.carpool.engine.compute;
 
-import dev.carpool.engine.selection.SelectionLimits;
-import dev.carpool.core.config.Settings;
-import dev.carpool.engine.memory.MemoryPool;
-import dev.carpool.engine.compute.FragmentEvaluator.Request;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.config.Settings;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.query.FragmentUse;
+import dev.carpool.engine.compute.FragmentEvaluator.Request;
 import dev.carpool.engine.compute.TestingReads.Read;
+import dev.carpool.engine.memory.MemoryPool;
+import dev.carpool.engine.selection.SelectionLimits;
 import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.columnar.GroupedValueUnion;
 import dev.carpool.storage.columnar.GroupedValues;
@@ -52,8 +52,8 @@ class GroupedValueScanTest {
                             ? IntRanges.ALL
                             : IntRanges.range(TestingSites.FIRST_DATE + random.nextInt(60), Integer.MAX_VALUE);
                     Read read = new Read(sql, reads.compileFragment(sql), IntRanges.range(1, 5), dates);
- bitmapChunkCount += assertCountsMatchSql(
-                            read, reads.createRequest(read, snapshot), value, snapshot);
+                    bitmapChunkCount +=
+                            assertCountsMatchSql(read, reads.createRequest(read, snapshot), value, snapshot);
                 }
             }
         }
@@ -72,11 +72,13 @@ class GroupedValueScanTest {
         for (int round = 0; round < 5; round++) {
             for (String groups : List.of("", "category,", "region, channel,", "date_trunc('month', day),")) {
                 for (String condition : List.of("true", "supplier = 1", "quantity < 0")) {
-                    String sql = "SELECT DISTINCT %s customer %s WHERE %s".formatted(groups, TestingQueries.JOINS, condition);
+                    String sql = "SELECT DISTINCT %s customer %s WHERE %s"
+                            .formatted(groups, TestingQueries.JOINS, condition);
                     Read read = reads.chooseRead(random, sql, reads.compileFragment(sql));
                     List<Long> versions = replicas.listVersions(read.siteIds());
                     long version = versions.get(Math.max(0, versions.size() - 1 - random.nextInt(6) / 5));
-                    assertCountsMatchSql(read, replicas.findRequest(read, version), "customer", replicas.getSnapshot(version));
+                    assertCountsMatchSql(
+                            read, replicas.findRequest(read, version), "customer", replicas.getSnapshot(version));
                 }
             }
             reads.evaluator.materialization.selector.buildForHistory(() -> false);
@@ -103,8 +105,7 @@ class GroupedValueScanTest {
         columns.add(AggregateRows.ROW_COUNT);
 
         List<byte[]> chunks = reads.evaluator.evaluate(
-                request, new FragmentUse(valueIndex, false, random.nextInt(4) == 0),
-                () -> false);
+                request, new FragmentUse(valueIndex, false, random.nextInt(4) == 0), () -> false);
 
         try (ChunkScan counts = ChunkScan.openDecoded(
                 columns, List.of(GroupedValueUnion.countValues(chunks, valueIndex, groupIndexes, groupTypes)))) {
