@@ -19,12 +19,20 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Runs one planner on its own serial executor, so that planning a burst delays no heartbeat and no outcome. */
+/**
+ * Runs one planner on its own serial executor, so that planning a burst delays no heartbeat and no outcome. A small warm window is
+ * planned on the event loop, since two thread switches on a busy machine take longer than its plan.
+ */
 final class PlannerQueue {
     private static final long MAX_DEFINITION_BYTES = Runtime.getRuntime().maxMemory() / 24;
+    private static final int MAX_INLINE_ATTEMPT_COUNT = 128;
+
+    /** After a plan that took longer, the next one runs on the executor. */
+    private static final Duration MAX_INLINE_DURATION = Duration.ofMillis(20);
 
     private final EventLoop loop;
     private final Executor executor;
@@ -33,7 +41,13 @@ final class PlannerQueue {
     private ReductionAdvisor advisor;
     private final SchedulerOptions options;
     private @Nullable List<Slice> knownRetained;
+    private @Nullable ClusterView knownView;
     private int outstandingPlanCount;
+
+    /** The executor's unfinished tasks. While there is none, the event loop may use the planner. */
+    private final AtomicInteger taskCount = new AtomicInteger();
+
+    private volatile long lastPlanNanos;
 
     PlannerQueue(EventLoop loop, Executor executor, Planner planner, Window.Kind kind, SchedulerOptions options) {
         this.kind = kind;
@@ -56,7 +70,7 @@ final class PlannerQueue {
     /** The attempts that are not planned, and the plan of the others; empty if there is none. */
     record Result(Map<Attempt, PlanDecision> decisions, Optional<WindowPlan> plan) {}
 
-    /** Plans a window, and runs one of the callbacks on the event loop. */
+    /** Plans a window, and runs one of the callbacks on the event loop, possibly before it returns. */
     void plan(
             Map<Attempt, QueryDemand> demands,
             ClusterView view,
@@ -65,34 +79,75 @@ final class PlannerQueue {
             Consumer<Throwable> onError) {
         if (!retained.equals(knownRetained)) {
             knownRetained = retained;
-            executor.execute(() -> planner.replaceRetained(retained));
+            executeTask(() -> planner.replaceRetained(retained));
         }
+        boolean isInline = canPlanInline(demands.size(), view);
+        knownView = view;
         outstandingPlanCount++;
-        var _ = CompletableFuture.supplyAsync(() -> runPlanner(demands, view), executor)
-                .whenComplete((result, error) -> loop.execute(() -> {
-                    outstandingPlanCount--;
-                    if (error == null) {
-                        onResult.accept(result);
-                    } else {
-                        onError.accept(error);
-                    }
-                }));
+        CompletableFuture<Result> planned = CompletableFuture.supplyAsync(
+                () -> measurePlanner(demands, view), isInline ? Runnable::run : this::executeTask);
+        Runnable reportOutcome = () -> {
+            outstandingPlanCount--;
+            if (planned.isCompletedExceptionally()) {
+                onError.accept(planned.exceptionNow());
+            } else {
+                onResult.accept(planned.resultNow());
+            }
+        };
+        if (isInline) {
+            reportOutcome.run();
+        } else {
+            var _ = planned.whenComplete((_, _) -> loop.execute(reportOutcome));
+        }
     }
 
     void observeTransfer(WindowPlan.SharedAggregate sharedAggregate, long actualBytes) {
-        executor.execute(() -> planner.observeTransfer(sharedAggregate, actualBytes));
+        executeTask(() -> planner.observeTransfer(sharedAggregate, actualBytes));
     }
 
     void recordOutcome(ReductionAdvisor.Choice choice, boolean isRestricted) {
-        executor.execute(() -> advisor.recordOutcome(choice, isRestricted));
+        executeTask(() -> advisor.recordOutcome(choice, isRestricted));
     }
 
     void forgetSharedAggregate(WindowPlan.SharedAggregate sharedAggregate) {
-        executor.execute(() -> planner.forgetSharedAggregate(sharedAggregate));
+        executeTask(() -> planner.forgetSharedAggregate(sharedAggregate));
     }
 
     void rejectDeterminedKeys(AggregateDefinition definition) {
-        executor.execute(() -> planner.rejectDeterminedKeys(definition));
+        executeTask(() -> planner.rejectDeterminedKeys(definition));
+    }
+
+    /** New statistics or held columns make the planner rebuild its indexes, which takes time in proportion to the cluster. */
+    @SuppressWarnings("ReferenceEquality") // Both instances change only with their content.
+    private boolean canPlanInline(int attemptCount, ClusterView view) {
+        return kind == Window.Kind.WARM
+                && attemptCount <= MAX_INLINE_ATTEMPT_COUNT
+                && !isBusy()
+                && taskCount.get() == 0
+                && lastPlanNanos <= MAX_INLINE_DURATION.toNanos()
+                && knownView != null
+                && view.statistics() == knownView.statistics()
+                && view.heldColumns() == knownView.heldColumns();
+    }
+
+    private void executeTask(Runnable task) {
+        taskCount.incrementAndGet();
+        executor.execute(() -> {
+            try {
+                task.run();
+            } finally {
+                taskCount.decrementAndGet();
+            }
+        });
+    }
+
+    private Result measurePlanner(Map<Attempt, QueryDemand> demands, ClusterView view) {
+        long startNanos = loop.getNanos();
+        try {
+            return runPlanner(demands, view);
+        } finally {
+            lastPlanNanos = loop.getNanos() - startNanos;
+        }
     }
 
     /** The attempts of a window are all EXPLAIN, or none is. */

@@ -186,7 +186,8 @@ final class WindowDispatcher implements DispatchedWindow.Listener {
                 .filter(attempt -> !result.decisions().containsKey(attempt))
                 .toList());
         result.plan().ifPresentOrElse(plan -> dispatchWindow(planned, plan), () -> recordReuse(planned));
-        onPlanned.run();
+        // The plan may have run inside the call that closed its window.
+        loop.execute(onPlanned);
     }
 
     /** Reports a window without attempts, if it has queries that reused those of earlier windows. */

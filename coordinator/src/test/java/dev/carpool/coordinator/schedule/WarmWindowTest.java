@@ -42,6 +42,27 @@ class WarmWindowTest {
     }
 
     @Test
+    void plansOnlySmallWindowsOnTheEventLoop() {
+        submit("SELECT 0", "a");
+        simulation.runFor(SECOND);
+        Submission lone = submit("SELECT 1", "a");
+        simulation.runFor(SECOND);
+        List<Submission> batch = IntStream.range(2, 202)
+                .mapToObj(index -> submit("SELECT " + index, "a"))
+                .toList();
+        simulation.runFor(SECOND);
+
+        // The simulated executor takes 1 ms, and the event loop no time.
+        assertThat(simulation.scheduler.getWindows(lone.query.queryId()))
+                .singleElement()
+                .returns(0.0, PlacedWindow.Summary::planningMs);
+        assertThat(simulation.scheduler.getWindows(batch.getLast().query.queryId()))
+                .singleElement()
+                .returns(1.0, PlacedWindow.Summary::planningMs);
+        assertThat(batch).allMatch(query -> query.outcome.isDone());
+    }
+
+    @Test
     void dispatchesABurstsHeldQueriesInBatchesAndTheOthersInOneWindow() {
         for (int index = 0; index < 2000; index++) {
             submit("SELECT " + index, index % 2 == 0 ? "a" : "b");
