@@ -180,7 +180,7 @@ final class ClusterController {
         if (affectsLiveness) {
             liveness.updateLiveHubs();
         }
-        if (connectivity.updateSites(hub) || hasChanged) {
+        if (connectivity.updateSites(hub, reply.headVersions().keySet()) || hasChanged) {
             publishSnapshot();
         }
         inventories.fetchIfChanged(hub.name, reply.store().inventoryTag());
@@ -235,6 +235,7 @@ final class ClusterController {
                                 hub.isDiskStalled,
                                 inventories.hasInventory(hub.name),
                                 hub.connectedSites,
+                                hub.isLive ? hub.unconfirmedSites : IntRanges.EMPTY,
                                 hub.isResponsive ? hub.filledSites : IntRanges.EMPTY,
                                 retained.getSliceCount(hub.name),
                                 hub.sourceHealth))

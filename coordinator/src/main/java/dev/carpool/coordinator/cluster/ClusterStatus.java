@@ -25,7 +25,7 @@ public record ClusterStatus(
         Topology topology, List<HubSnapshot> hubs, List<Shard> shards, Map<Integer, SourceHealth> sourceHealth) {
     private static final int MAX_DESCRIBED_STALL_COUNT = 5;
 
-    /** A hub's state. {@code filledSites} is empty while it is unreachable. */
+    /** A hub's state. {@code filledSites} is empty while it is unreachable. It is probing its connections to {@code unconfirmedSites}. */
     public record HubSnapshot(
             String name,
             boolean isLive,
@@ -33,6 +33,7 @@ public record ClusterStatus(
             boolean isDiskStalled,
             boolean hasInventory,
             IntRanges connectedSites,
+            IntRanges unconfirmedSites,
             IntRanges filledSites,
             int retainedSliceCount,
             Map<Integer, SourceHealth> sourceHealth) {}

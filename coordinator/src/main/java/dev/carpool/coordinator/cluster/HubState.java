@@ -30,6 +30,9 @@ final class HubState {
     List<String> unreachableHubs = List.of();
     IntRanges connectedSites = IntRanges.EMPTY;
     IntRanges probedSites = IntRanges.EMPTY;
+
+    /** The probed sites whose connection to another hub was closed, and not silent. They are probably healthy. */
+    IntRanges unconfirmedSites = IntRanges.EMPTY;
     /** The sites in the last heartbeat, also while the hub is not live. */
     IntRanges reportedSites = IntRanges.EMPTY;
 

@@ -1,5 +1,6 @@
 package dev.carpool.coordinator.cluster;
 
+import java.util.Set;
 import dev.carpool.coordinator.loop.HubCalls;
 import dev.carpool.core.IntRanges;
 import dev.carpool.protocol.HubMethods;
@@ -18,15 +19,25 @@ final class SiteConnectivity {
         this.hubs = hubs;
     }
 
-    /** Takes a hub's reported sites as its connected ones, and returns whether those have changed. */
-    boolean updateSites(HubState hub) {
+    /**
+     * Takes a hub's reported sites as its connected ones, and returns whether those or its unconfirmed ones have changed.
+     *
+     * @param silentSiteIds includes the sites that have stopped responding on their connections to {@code hub}
+     */
+    boolean updateSites(HubState hub, Set<Integer> silentSiteIds) {
         IntRanges previous = hub.connectedSites;
+        IntRanges previousUnconfirmed = hub.unconfirmedSites;
+        hub.unconfirmedSites = previousUnconfirmed.intersect(hub.probedSites).intersect(hub.reportedSites);
         hub.connectedSites = hub.isLive ? hub.reportedSites.subtract(hub.probedSites) : IntRanges.EMPTY;
         IntRanges lostSites = previous.subtract(hub.reportedSites);
         if (!lostSites.isEmpty()) {
-            hubs.streamLiveHubs().forEach(other -> probeSites(other, other.connectedSites.intersect(lostSites)));
+            IntRanges closedSites = IntRanges.from(lostSites.stream().filter(siteId -> !silentSiteIds.contains(siteId)));
+            hubs.streamLiveHubs().forEach(other -> {
+                other.unconfirmedSites = other.unconfirmedSites.union(other.connectedSites.intersect(closedSites));
+                probeSites(other, other.connectedSites.intersect(lostSites));
+            });
         }
-        return !hub.connectedSites.equals(previous);
+        return !hub.connectedSites.equals(previous) || !hub.unconfirmedSites.equals(previousUnconfirmed);
     }
 
     /**

@@ -12,8 +12,8 @@ public final class SiteOutages {
     /** A site dials a hub at least every 3 s, and then needs a handshake. */
     private static final Duration RECONNECT_DURATION = Duration.ofSeconds(5);
 
-    /** A site that closes one of its connections counts as disconnected until its other hubs have probed it. */
-    private static final Duration PROBE_DURATION = Duration.ofSeconds(1);
+    /** A site that has lost all of its connections may be back at once. */
+    private static final Duration MIN_OUTAGE_DURATION = Duration.ofSeconds(1);
 
     private final Map<Integer, Long> startNanosBySite = new ConcurrentHashMap<>();
     private volatile IntRanges unavailableSites = IntRanges.EMPTY;
@@ -24,22 +24,28 @@ public final class SiteOutages {
 
     private volatile Reconnection reconnection = new Reconnection(IntRanges.EMPTY, 0);
 
+    /** The sites that have closed one connection, and have yet to answer the probe of another. */
+    private volatile IntRanges unconfirmedSites = IntRanges.EMPTY;
+
     void updateReconnection(ClusterSnapshot previous, ClusterSnapshot next, long nowNanos) {
+        unconfirmedSites = IntRanges.unionAll(next.inputs.hubs().stream()
+                        .map(ClusterStatus.HubSnapshot::unconfirmedSites)
+                        .toList());
         IntRanges sites = reconnection.sites;
         reconnection = next.liveHubs.equals(previous.liveHubs)
                 ? new Reconnection(sites.subtract(next.connectedSites), reconnection.hubChangeNanos)
                 : new Reconnection(sites.union(previous.connectedSites).subtract(next.connectedSites), nowNanos);
     }
 
-    /** Returns the sites whose outage has just begun, and those that have lost their hub and had no time to reach another. */
+    /** Returns the sites whose outage has just begun or is unconfirmed, and those that have lost their hub and had no time to reach another. */
     public IntRanges getReconnectingSites(long nowNanos) {
         Reconnection current = reconnection;
-        IntRanges probedSites = IntRanges.from(startNanosBySite.entrySet().stream()
-                .filter(entry -> nowNanos - entry.getValue() < PROBE_DURATION.toNanos())
-                .mapToInt(Map.Entry::getKey));
+        IntRanges recentSites = IntRanges.from(startNanosBySite.entrySet().stream()
+                .filter(entry -> nowNanos - entry.getValue() < MIN_OUTAGE_DURATION.toNanos())
+                .mapToInt(Map.Entry::getKey)).union(unconfirmedSites);
         return nowNanos - current.hubChangeNanos < RECONNECT_DURATION.toNanos()
-                ? probedSites.union(current.sites)
-                : probedSites;
+                ? recentSites.union(current.sites)
+                : recentSites;
     }
 
     void setUnavailableSites(IntRanges sites, long nowNanos) {

@@ -2,6 +2,7 @@ package dev.carpool.coordinator.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import dev.carpool.coordinator.schedule.QueryScheduler.QueryOutcome;
 import dev.carpool.coordinator.schedule.TestingSimulation.Sites;
 import dev.carpool.coordinator.schedule.TestingSimulation.Submission;
@@ -108,6 +109,23 @@ class SiteExclusionTest {
         simulation.runFor(Duration.ofSeconds(2));
 
         assertThat(query.outcome.resultNow().excludedSites()).isEqualTo(IntRanges.EMPTY);
+    }
+
+    @Test
+    void excludesNoSiteThatHasClosedOneConnectionAndAnswersAProbeLate() {
+        simulation.runFor(Duration.ofSeconds(10));
+        simulation.hubs.probeDelay = Duration.ofSeconds(3);
+        simulation.hubs.hubs.get("hub-1").closedSites = IntRanges.of(4);
+        List<Submission> queries = new ArrayList<>();
+        for (int step = 0; step < 100; step++) {
+            queries.add(submit(SiteExclusion.UNAVAILABLE));
+            simulation.runFor(Duration.ofMillis(50));
+        }
+        simulation.runFor(SECOND);
+
+        assertThat(queries).allSatisfy(query -> assertThat(
+                        query.outcome.resultNow().excludedSites())
+                .isEqualTo(IntRanges.EMPTY));
     }
 
     private Submission submit(SiteExclusion exclusion) {

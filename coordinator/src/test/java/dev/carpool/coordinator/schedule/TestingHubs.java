@@ -142,6 +142,7 @@ final class TestingHubs implements HubCaller {
     ExitCause fatalExitCause = ExitCause.FAULT;
     int recoveryCount;
     int probeCount;
+    Duration probeDelay = Duration.ZERO;
     int inventoryCount;
     int copyOrderStoreCount;
     /** By site id, the copies that the leader has not admitted. Their sites are not connected. */
@@ -241,6 +242,9 @@ final class TestingHubs implements HubCaller {
         final List<Runnable> deferred = new ArrayList<>();
         /** The sites whose loss the hub notices only by a probe. */
         IntRanges idleSites = IntRanges.EMPTY;
+
+        /** The healthy sites that have closed their connections to the hub. */
+        IntRanges closedSites = IntRanges.EMPTY;
 
         /** It is on the hub's disk, and so outlasts a crash. */
         CopyOrder copyOrder = CopyOrder.INITIAL;
@@ -423,6 +427,7 @@ final class TestingHubs implements HubCaller {
                 reply.accept(new Heartbeat.Reply(
                         IntRanges.range(0, SITE_COUNT + 1)
                                 .subtract(getOfflineSites().subtract(hub.idleSites))
+                                .subtract(hub.closedSites)
                                 .subtract(IntRanges.from(
                                         newCopyIds.keySet().stream().mapToInt(siteId -> siteId))),
                         0,
@@ -484,7 +489,7 @@ final class TestingHubs implements HubCaller {
                 reply.accept(Empty.INSTANCE);
             }
             case ProbeSite probe ->
-                loop.schedule(Duration.ofSeconds(offlineSites.contains(probe.siteId()) ? 10 : 0), () -> {
+                loop.schedule(offlineSites.contains(probe.siteId()) ? Duration.ofSeconds(10) : probeDelay, () -> {
                     hub.idleSites = hub.idleSites.subtract(IntRanges.of(probe.siteId()));
                     probeCount++;
                     reply.accept(
