@@ -12,4 +12,6 @@
 
 **Cost:** Slow heartbeats that are not consecutive are detected at their end, not after 300 ms. In one pair of runs on a loaded machine, `slow-hub` held, and `congested-hub` missed its 10% both before and after the fix, with +39% and +20%.
 
+**At 640 sites,** five hubs were excluded under load, one of them in the middle of a burst. Their hosts were taking up to 58% of their CPU time, so the one sample between two heartbeats showed under half of the cores in use. Each had exceeded that half within the last 3 s, which now counts as busy (`CpuLoadMonitorTest`). That was checked against the run's CPU samples, and not on such machines.
+
 **Test:** `WindowSchedulerTest.keepsAHubThatIsBusyAfterOnePause` fails without the fix. `keepsASlowHubWhileTheOtherHubOfItsSitesIsExcluded` covers the bytes.

@@ -8,8 +8,10 @@
 
 **Fix:** A site whose outage began with a hub's is not left out for 5 s after a hub has failed or returned. Sites that were offline before are left out at once.
 
-**What failed on the way:** That fix alone. Single answers still left out healthy sites, which CPU starvation seemed to explain. Each came 60 s after the site had dialed a surplus hub: it closes that connection then, and counts as disconnected until its other hubs have probed it. No site is now left out in the first second of an outage.
+**What failed on the way:** That fix alone. Single answers still left out healthy sites, which CPU starvation seemed to explain. Each came 60 s after the site had dialed a surplus hub: it closes that connection then, and counts as disconnected until its other hubs have probed it. No site was then left out in the first second of an outage.
+
+That second was a guess, and the promise check found two sites whose probes took longer under load. The leader now records which probes are outstanding. A site that has *closed* a connection is not left out until its probe has failed. One that has gone *silent* at a hub still is after a second, since waiting for the other hub's timeout would add 5 s to each outage.
 
 **Cost:** A query waits up to about 7 s for a site that failed together with its hubs. A new leader has no such history, so a site that is still starting after a restart of the whole cluster is left out.
 
-**Test:** `SiteExclusionTest.waitsBrieflyForSitesThatReconnectToRestartedHubs` and `excludesNoSiteThatIsDisconnectedOnlyForAMoment`.
+**Test:** `SiteExclusionTest.waitsBrieflyForSitesThatReconnectToRestartedHubs`, `excludesNoSiteThatIsDisconnectedOnlyForAMoment` and `excludesNoSiteThatHasClosedOneConnectionAndAnswersAProbeLate`.

@@ -1,11 +1,11 @@
 package dev.carpool.coordinator.cluster;
 
-import java.util.Set;
 import dev.carpool.coordinator.loop.HubCalls;
 import dev.carpool.core.IntRanges;
 import dev.carpool.protocol.HubMethods;
 import dev.carpool.protocol.ProbeSite;
 import java.time.Duration;
+import java.util.Set;
 
 /** Tracks which sites are connected to each hub. */
 final class SiteConnectivity {
@@ -31,7 +31,8 @@ final class SiteConnectivity {
         hub.connectedSites = hub.isLive ? hub.reportedSites.subtract(hub.probedSites) : IntRanges.EMPTY;
         IntRanges lostSites = previous.subtract(hub.reportedSites);
         if (!lostSites.isEmpty()) {
-            IntRanges closedSites = IntRanges.from(lostSites.stream().filter(siteId -> !silentSiteIds.contains(siteId)));
+            IntRanges closedSites =
+                    IntRanges.from(lostSites.stream().filter(siteId -> !silentSiteIds.contains(siteId)));
             hubs.streamLiveHubs().forEach(other -> {
                 other.unconfirmedSites = other.unconfirmedSites.union(other.connectedSites.intersect(closedSites));
                 probeSites(other, other.connectedSites.intersect(lostSites));

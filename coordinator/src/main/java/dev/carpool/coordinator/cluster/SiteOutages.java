@@ -29,8 +29,8 @@ public final class SiteOutages {
 
     void updateReconnection(ClusterSnapshot previous, ClusterSnapshot next, long nowNanos) {
         unconfirmedSites = IntRanges.unionAll(next.inputs.hubs().stream()
-                        .map(ClusterStatus.HubSnapshot::unconfirmedSites)
-                        .toList());
+                .map(ClusterStatus.HubSnapshot::unconfirmedSites)
+                .toList());
         IntRanges sites = reconnection.sites;
         reconnection = next.liveHubs.equals(previous.liveHubs)
                 ? new Reconnection(sites.subtract(next.connectedSites), reconnection.hubChangeNanos)
@@ -41,8 +41,9 @@ public final class SiteOutages {
     public IntRanges getReconnectingSites(long nowNanos) {
         Reconnection current = reconnection;
         IntRanges recentSites = IntRanges.from(startNanosBySite.entrySet().stream()
-                .filter(entry -> nowNanos - entry.getValue() < MIN_OUTAGE_DURATION.toNanos())
-                .mapToInt(Map.Entry::getKey)).union(unconfirmedSites);
+                        .filter(entry -> nowNanos - entry.getValue() < MIN_OUTAGE_DURATION.toNanos())
+                        .mapToInt(Map.Entry::getKey))
+                .union(unconfirmedSites);
         return nowNanos - current.hubChangeNanos < RECONNECT_DURATION.toNanos()
                 ? recentSites.union(current.sites)
                 : recentSites;

@@ -39,12 +39,14 @@ import org.slf4j.LoggerFactory;
 public final class MembershipService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(MembershipService.class);
     private static final Duration STEP_INTERVAL = Duration.ofMillis(250);
+    private static final int MAX_ACTIVE_COUNT_FOR_BALANCING = 20;
 
     private final NodeConfig config;
     private final LiveTopology topology;
     private final QueryLog log;
     private final TopologyPublisher publisher;
     private final ResultCopies resultCopies;
+    private final ShardRebalancer rebalancer;
     private final Predicate<Set<String>> holdsTableFiles;
     private final CatalogService catalog;
     private final HiddenDateConverter hiddenDates;
@@ -74,6 +76,7 @@ public final class MembershipService implements AutoCloseable {
         catalog = new CatalogService(LiveCatalog.from(config.catalog()), log, topology, hubs);
         hiddenDates = new HiddenDateConverter(log, catalog, config.settings().get(SiteSettings.SITE_HISTORY_RETENTION));
         resultCopies = new ResultCopies(hubs);
+        rebalancer = new ShardRebalancer(hubs, System::nanoTime);
         publisher = new TopologyPublisher(hubs, peers);
         PublishTopology.register(peers.getHandlers(), topology, () -> IntRanges.EMPTY, Map::of);
         thread.start();
@@ -249,13 +252,20 @@ public final class MembershipService implements AutoCloseable {
         // The hub lists of an earlier release give several small shards for each primary.
         Topology planned = current.topology().shards().stream().anyMatch(shard -> shard.epoch() == Shard.DERIVED_EPOCH)
                 ? current.topology().planShards(current.topology())
-                : current.topology();
+                : balanceShards(current.topology());
         return readySites.isEmpty()
                         && leaving.equals(current.leavingCoordinators())
                         && planned.equals(current.topology())
                 ? Optional.empty()
                 : Optional.of(createChange(
                         current, planned, leaving, current.getSites().union(readySites)));
+    }
+
+    /** A change of the membership makes running queries start again, so it waits for the end of a burst. */
+    private Topology balanceShards(Topology current) {
+        return log.getTable().getActiveCount() > MAX_ACTIVE_COUNT_FOR_BALANCING
+                ? current
+                : rebalancer.balanceIfDue(current);
     }
 
     /** A voter is removed only once the others hold the saved tables, since its disk is then given up. */

@@ -2,13 +2,13 @@ package dev.carpool.coordinator.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import dev.carpool.coordinator.schedule.QueryScheduler.QueryOutcome;
 import dev.carpool.coordinator.schedule.TestingSimulation.Sites;
 import dev.carpool.coordinator.schedule.TestingSimulation.Submission;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.query.SiteExclusion;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -123,9 +123,9 @@ class SiteExclusionTest {
         }
         simulation.runFor(SECOND);
 
-        assertThat(queries).allSatisfy(query -> assertThat(
-                        query.outcome.resultNow().excludedSites())
-                .isEqualTo(IntRanges.EMPTY));
+        assertThat(queries)
+                .allSatisfy(query ->
+                        assertThat(query.outcome.resultNow().excludedSites()).isEqualTo(IntRanges.EMPTY));
     }
 
     private Submission submit(SiteExclusion exclusion) {

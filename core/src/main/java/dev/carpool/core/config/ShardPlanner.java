@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  */
 final class ShardPlanner {
     private static final int TARGET_SITE_COUNT = 32;
-    private static final int MAX_SITE_COUNT = 48;
+    static final int MAX_SITE_COUNT = 48;
     /** A region with fewer sites at one hub shares a shard with the next region. */
     private static final int MIN_SITE_COUNT = 16;
 

@@ -162,7 +162,7 @@ class ShardPlannerTest {
         assertThat(Json.fromText(text, Topology.class)).isEqualTo(topology);
     }
 
-    private static void checkInvariants(Topology topology) {
+    static void checkInvariants(Topology topology) {
         assertThat(Shard.getSites(topology.shards().stream())).isEqualTo(topology.getSiteIds());
         assertThat(topology.shards().stream()
                         .mapToLong(shard -> shard.sites().getSize())
@@ -188,13 +188,13 @@ class ShardPlannerTest {
         return new Topology(List.of(), hubs, sites, 1000);
     }
 
-    private static List<NodeAddress> createHubs(int hubCount, IntFunction<String> getZone) {
+    static List<NodeAddress> createHubs(int hubCount, IntFunction<String> getZone) {
         return IntStream.range(0, hubCount)
                 .mapToObj(index -> new NodeAddress("hub-" + index, "", 0, 0, "", getZone.apply(index)))
                 .toList();
     }
 
-    private static List<SiteLink> createSites(int lastSiteId, IntFunction<String> getRegion) {
+    static List<SiteLink> createSites(int lastSiteId, IntFunction<String> getRegion) {
         return IntStream.rangeClosed(0, lastSiteId)
                 .mapToObj(siteId -> new SiteLink(siteId, getRegion.apply(siteId), 20, 10))
                 .toList();

@@ -8,6 +8,7 @@ import dev.carpool.hub.aggregate.ReadGroups.SharedAggregateReads;
 import dev.carpool.hub.aggregate.ShardReader.SharedAggregateDemand;
 import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.link.SiteGateway;
+import dev.carpool.hub.standby.ReadHedger;
 import dev.carpool.hub.store.ReadContext;
 import dev.carpool.hub.store.SiteRegistry;
 import dev.carpool.hub.store.StoreClock;
@@ -19,6 +20,7 @@ public record ReaderFactory(
         ReferenceStore referenceStore,
         WorkerPool workers,
         FragmentEvaluator evaluator,
+        ReadHedger hedger,
         StoreClock clock,
         boolean isRetaining) {
     /** Creates a lease at version, for which deferredSites count as unavailable. */

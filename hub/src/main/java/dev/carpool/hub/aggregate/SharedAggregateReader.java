@@ -24,6 +24,8 @@ import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
 import dev.carpool.hub.link.SiteGateway;
 import dev.carpool.hub.link.SitesUnavailableException;
+import dev.carpool.hub.standby.ColumnRead;
+import dev.carpool.hub.standby.ReadHedger;
 import dev.carpool.hub.store.BlockingTasks;
 import dev.carpool.hub.store.Materializer;
 import dev.carpool.hub.store.ReadContext;
@@ -206,14 +208,20 @@ final class SharedAggregateReader implements ShardReader.SharedAggregateLease {
                 inputs.stream().flatMap(input -> input.rows().stream()).toList();
         List<AggregateRowInput> aggregateRows =
                 inputs.stream().flatMap(input -> input.aggregateRows().stream()).toList();
-        FragmentEvaluator.Request request = new FragmentEvaluator.Request(
-                slice.definition(),
-                rows,
-                readSharedAggregate,
-                aggregateRows,
-                references,
-                isPast ? null : sites.getReplicas());
-        List<byte[]> chunks = evaluator.evaluate(request, fragment.use(), context::isClosed);
+        ReadHedger.LocalEvaluator localEvaluator = (read, isCancelled) -> evaluator.evaluate(
+                new FragmentEvaluator.Request(
+                        slice.definition(),
+                        read.rows(),
+                        readSharedAggregate,
+                        aggregateRows,
+                        references,
+                        isPast ? null : sites.getReplicas()),
+                read.use(),
+                () -> context.isClosed() || isCancelled.getAsBoolean());
+        ColumnRead columnRead = new ColumnRead(slice, fragment.use(), context.version(), rows);
+        List<byte[]> chunks = isPast || rows.isEmpty() || !aggregateRows.isEmpty()
+                ? localEvaluator.evaluateRead(columnRead, () -> false)
+                : readerFactory.hedger().evaluateRead(columnRead, localEvaluator);
         String source = inputs.stream().anyMatch(SiteInput::neededSite)
                 ? "site"
                 : aggregateRows.isEmpty() ? "columns" : "aggregate";

@@ -11,7 +11,6 @@ import dev.carpool.core.catalog.Catalog;
 import dev.carpool.engine.compute.FragmentEvaluator;
 import dev.carpool.engine.compute.FragmentEvaluator.AggregateRowInput;
 import dev.carpool.engine.compute.FragmentEvaluator.RowInput;
-import dev.carpool.engine.compute.SiteRows;
 import dev.carpool.engine.compute.WorkerPool;
 import dev.carpool.engine.table.TableReplica;
 import dev.carpool.hub.aggregate.ReadGroups.SharedAggregateReads;
@@ -367,21 +366,9 @@ final class SiteReader implements SiteInputReader {
     }
 
     private Optional<RowInput> readRows(int siteId, SiteState state, ColumnDemand demand, IntRanges dates) {
-        if (dates.isEmpty()) {
-            return Optional.empty();
-        }
-        Map<String, SiteRows> tables = new HashMap<>();
-        for (TableDemand table : demand.tables()) {
-            tables.put(
-                    table.table(),
-                    state.getTable(table.table())
-                            .readRows(
-                                    catalog.getTable(table.table()),
-                                    table.selectDates(dates),
-                                    context.version(),
-                                    clock.getNanos()));
-        }
-        return Optional.of(new RowInput(siteId, tables, state.getSnapshot(siteId, context.version())));
+        return dates.isEmpty()
+                ? Optional.empty()
+                : Optional.of(state.readRows(catalog, siteId, demand, dates, context.version(), clock.getNanos()));
     }
 
     private synchronized CompletableFuture<SharedAggregateAccess> openSharedAggregate() {

@@ -7,6 +7,7 @@ import dev.carpool.core.config.LiveShards;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.Shard;
 import dev.carpool.core.config.SiteLink;
+import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.store.AggregateStore;
 import dev.carpool.protocol.ExitCause;
@@ -15,6 +16,7 @@ import dev.carpool.protocol.HubCaller;
 import dev.carpool.protocol.HubMethods;
 import dev.carpool.protocol.LinkReport;
 import dev.carpool.protocol.ProbeSite;
+import dev.carpool.protocol.SiteRowCounts;
 import dev.carpool.transport.rpc.RpcCall;
 import dev.carpool.transport.rpc.RpcHandlers;
 import java.lang.management.ManagementFactory;
@@ -25,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the leader's heartbeats, and answers them with the state of the hub and its sites. It is thread-safe. */
@@ -34,6 +37,7 @@ final class HeartbeatHandler {
 
     private final SiteTrafficCounter traffic = new SiteTrafficCounter();
 
+    private final CpuLoadMonitor cpuLoad = new CpuLoadMonitor(SYSTEM.getAvailableProcessors());
     private final HubInventory inventory;
 
     private final VersionAdvancer versions;
@@ -80,6 +84,7 @@ final class HeartbeatHandler {
         RpcHandlers forCoordinators = handlers.restrictTo(topology::isCoordinator);
         forCoordinators.register(HubMethods.HEARTBEAT, (request, call) -> handleHeartbeat(request, call, previousExit));
         forCoordinators.register(HubMethods.GET_INVENTORY, (request, _) -> inventory.getChanges(request));
+        forCoordinators.register(SiteRowCounts.METHOD, (_, _) -> countSiteRows());
         forCoordinators.registerAsync(
                 HubMethods.PROBE_SITE,
                 (request, _) -> gateway.probeSite(request.siteId())
@@ -96,11 +101,8 @@ final class HeartbeatHandler {
         versions.announceVersion(request.announcedVersion(), request.sites());
         long nowNanos = nanoClock.getAsLong();
         ReceivedHeartbeat previous = lastHeartbeat;
-        ReceivedHeartbeat current = new ReceivedHeartbeat(
-                request,
-                nowNanos,
-                previous == null ? nowNanos : previous.firstReceivedAtNanos(),
-                SYSTEM.getProcessCpuTime());
+        ReceivedHeartbeat current =
+                new ReceivedHeartbeat(request, nowNanos, previous == null ? nowNanos : previous.firstReceivedAtNanos());
         lastHeartbeat = current;
         IntRanges unavailableSites =
                 IntRanges.from(control.outageNanosBySite().keySet().stream().mapToInt(Integer::intValue));
@@ -120,7 +122,7 @@ final class HeartbeatHandler {
                 versions.getReachedVersion(),
                 peers.getUnreachableHubs(),
                 call.getElapsedNanos(),
-                CpuStarvation.getFactor() > 1 || (previous != null && previous.isBusyUntil(current)),
+                cpuLoad.addSample(nowNanos, SYSTEM.getProcessCpuTime()) || CpuStarvation.getFactor() > 1,
                 isDiskStalled.getAsBoolean(),
                 previous == null ? Map.of() : previous.heartbeat().extendOutages(nowNanos - previous.receivedAtNanos()),
                 gateway.reportCopies(request.copyOrderRevision()),
@@ -144,6 +146,17 @@ final class HeartbeatHandler {
                         : null);
     }
 
+    private SiteRowCounts countSiteRows() {
+        IntRanges connectedSites = gateway.getConnectedSites();
+        return new SiteRowCounts(gateway.getStatistics().entrySet().stream()
+                .filter(site -> connectedSites.contains(site.getKey()))
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey,
+                        site -> site.getValue().values().stream()
+                                .mapToLong(TableStatistics::rowCount)
+                                .sum())));
+    }
+
     private Map<Integer, Long> getHeadVersions(IntRanges siteIds) {
         Map<Integer, Long> headVersions = new HashMap<>();
         for (int siteId : siteIds.stream().toArray()) {
@@ -156,12 +169,5 @@ final class HeartbeatHandler {
         return headVersions;
     }
 
-    private record ReceivedHeartbeat(
-            Heartbeat heartbeat, long receivedAtNanos, long firstReceivedAtNanos, long processCpuNanos) {
-        /** Returns whether the process has used over half of its cores between this heartbeat and a later one. */
-        boolean isBusyUntil(ReceivedHeartbeat later) {
-            return 2 * (later.processCpuNanos - processCpuNanos)
-                    > SYSTEM.getAvailableProcessors() * (later.receivedAtNanos - receivedAtNanos);
-        }
-    }
+    private record ReceivedHeartbeat(Heartbeat heartbeat, long receivedAtNanos, long firstReceivedAtNanos) {}
 }

@@ -23,6 +23,12 @@ import dev.carpool.hub.aggregate.ShardReader.SharedAggregateDemand;
 import dev.carpool.hub.aggregate.ShardReader.SharedAggregateLease;
 import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.link.SiteGateway;
+import dev.carpool.hub.standby.EvaluateFragment;
+import dev.carpool.hub.standby.ReadHedger;
+import dev.carpool.hub.standby.ResultMirror;
+import dev.carpool.hub.standby.ShardStandbys;
+import dev.carpool.hub.standby.StandbyEvaluator;
+import dev.carpool.hub.standby.Standbys;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.segment.SegmentStore;
 import dev.carpool.transport.protocol.ReportHubUse;
@@ -67,6 +73,8 @@ public final class HubStore implements AggregateStore, AutoCloseable {
     private final SiteRegistry sites;
     private final Evictor evictor;
     private final ReadGroups readGroups;
+    private final ResultMirror resultMirror;
+    private final ReadHedger hedger;
     private final ReaderFactory readerFactory;
     private final HeldVersions heldVersions = new HeldVersions();
     private final CheckpointReader checkpoints;
@@ -95,18 +103,25 @@ public final class HubStore implements AggregateStore, AutoCloseable {
             FragmentEvaluator evaluator) {}
 
     /** Restores the retained data, and starts no background work. */
-    HubStore(StoreServices services, Path dataDirectory, LongSupplier getUsableBytes) {
+    HubStore(StoreServices services, Path dataDirectory, LongSupplier getUsableBytes, Standbys standbys) {
         this.services = services;
         this.diskBudget = new DiskBudget(services.settings(), services.clock(), getUsableBytes);
         this.sites = new SiteRegistry(services, dataDirectory.resolve(DIRECTORY_NAME), diskBudget);
         this.evictor = new Evictor(services.clock(), sites, diskBudget);
         this.readGroups = new ReadGroups(services.catalog(), services.clock());
+        this.resultMirror = new ResultMirror(standbys, services.clock()::getNanos);
+        this.hedger = new ReadHedger(
+                standbys,
+                resultMirror,
+                Math.max(2, services.workers().getWorkerCount() / 2),
+                services.clock()::getNanos);
         this.readerFactory = new ReaderFactory(
                 services.catalog(),
                 services.gateway(),
                 services.references(),
                 services.workers(),
                 services.evaluator(),
+                hedger,
                 services.clock(),
                 services.settings().isRetaining());
         this.checkpoints = new CheckpointReader(readerFactory, sites, heldVersions);
@@ -138,7 +153,10 @@ public final class HubStore implements AggregateStore, AutoCloseable {
                 new StoreClock(System::nanoTime, MonotonicClock.readBootId(), InstantSource.system()),
                 Runtime.getRuntime().maxMemory() / 32);
         HubStore store = new HubStore(
-                services, config.dataDirectory(), config.dataDirectory().toFile()::getUsableSpace);
+                services,
+                config.dataDirectory(),
+                config.dataDirectory().toFile()::getUsableSpace,
+                new ShardStandbys(config.name(), shards, peerHubs));
         Metrics.gauge("carpool.store.held.bytes", store.diskBudget, DiskBudget::getHeldBytes);
         Metrics.gauge(
                 "carpool.store.pending.bytes",
@@ -155,6 +173,14 @@ public final class HubStore implements AggregateStore, AutoCloseable {
         if (services.settings().isRetaining()) {
             store.createStandbyService(STANDBY_PAGE_BYTES).registerMethods(handlers.restrictTo(topology::isHub));
             store.startReplication(config, topology, shards, peerHubs);
+            StandbyEvaluator standbyEvaluator = store.createStandbyEvaluator();
+            handlers.restrictTo(topology::isHub)
+                    .registerAsync(EvaluateFragment.METHOD, (request, _) -> standbyEvaluator.startEvaluation(request));
+            store.scheduleTask(store.hedger::hedgeReads, ReadHedger.INTERVAL, () -> true);
+            store.scheduleTask(
+                    () -> store.resultMirror.repeatReads(store.sites.getBackgroundGate()::isOpen),
+                    ResultMirror.INTERVAL,
+                    () -> true);
             AggregateMirror mirror = new AggregateMirror(dependencies.evaluator(), store.sites.getReplicas());
             mirror.registerMethods(handlers.restrictTo(topology::isHub));
             store.scheduleTask(
@@ -278,6 +304,20 @@ public final class HubStore implements AggregateStore, AutoCloseable {
 
     StandbyService createStandbyService(int pageBytes) {
         return new StandbyService(services.clock(), sites, pageBytes);
+    }
+
+    StandbyEvaluator createStandbyEvaluator() {
+        return new StandbyEvaluator(
+                services.catalog(),
+                sites,
+                services.references(),
+                services.workers(),
+                services.evaluator(),
+                services.clock());
+    }
+
+    ReadHedger getHedger() {
+        return hedger;
     }
 
     StandbyCopier createCopier(Supplier<RpcCaller> peer) {

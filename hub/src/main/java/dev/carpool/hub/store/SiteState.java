@@ -3,6 +3,9 @@ package dev.carpool.hub.store;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.MergeIntervals;
 import dev.carpool.core.aggregate.ColumnDemand;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.engine.compute.FragmentEvaluator.RowInput;
+import dev.carpool.engine.compute.SiteRows;
 import dev.carpool.engine.table.ChangedDates;
 import dev.carpool.engine.table.SiteSnapshot;
 import dev.carpool.engine.table.TableReplica;
@@ -88,6 +91,19 @@ public record SiteState(
                 ? dates
                 : demand.findMissingDates(
                         dates, table -> getTable(table.table()).getReadableDates(table.columns(), version));
+    }
+
+    /** Returns the columns of {@code demand} on dates that are not {@linkplain #findMissingDates missing} at {@code version}. */
+    public RowInput readRows(
+            Catalog catalog, int siteId, ColumnDemand demand, IntRanges dates, long version, long nowNanos) {
+        Map<String, SiteRows> rowsByTable = new HashMap<>();
+        for (ColumnDemand.TableDemand table : demand.tables()) {
+            rowsByTable.put(
+                    table.table(),
+                    getTable(table.table())
+                            .readRows(catalog.getTable(table.table()), table.selectDates(dates), version, nowNanos));
+        }
+        return new RowInput(siteId, rowsByTable, getSnapshot(siteId, version));
     }
 
     Stream<Segment> streamTableSegments() {

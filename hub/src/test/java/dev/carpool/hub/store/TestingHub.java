@@ -57,6 +57,7 @@ final class TestingHub implements AutoCloseable {
     final AtomicLong usableDiskBytes = new AtomicLong(1L << 40);
     final LiveCatalog catalog = LiveCatalog.from(TestingDefinitions.CATALOG);
     final TestingGateway gateway;
+    final TestingStandbys standbys = new TestingStandbys();
     final StoreServices services;
     final HubStore store;
     private final Map<TestingHub, StandbyCopier> copiers = new HashMap<>();
@@ -97,7 +98,7 @@ final class TestingHub implements AutoCloseable {
                 evaluator,
                 new StoreClock(nanos::get, sources.hubBootId, InstantSource.fixed(Instant.EPOCH)),
                 maxChangeBytes);
-        store = new HubStore(services, directory, usableDiskBytes::get);
+        store = new HubStore(services, directory, usableDiskBytes::get, standbys);
     }
 
     static StoreSettings createSettings(Materialization materialization, long budgetBytes, Duration timeout) {
