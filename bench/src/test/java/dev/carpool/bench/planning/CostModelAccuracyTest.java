@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.carpool.bench.data.ChainSpec;
 import dev.carpool.bench.data.DataGenerator;
 import dev.carpool.bench.workload.QueryTemplate;
+import dev.carpool.bench.workload.TraceQuery;
 import dev.carpool.bench.workload.WorkloadGenerator;
 import dev.carpool.bench.workload.WorkloadSpec;
 import dev.carpool.core.IntRanges;
@@ -16,11 +17,8 @@ import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
-import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
-import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.query.QueryContext;
-import dev.carpool.core.query.WindowPlan;
 import dev.carpool.planner.Planner;
 import dev.carpool.planner.QueryDemand;
 import dev.carpool.sql.SqlCompiler;
@@ -33,75 +31,103 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the planner's uncalibrated estimates with the bytes that a site encodes for a generated workload. */
 class CostModelAccuracyTest {
     private static final IntRanges STORE = IntRanges.of(1);
-    private static final Column CUSTOMER = new Column("customer_id", SqlType.BIGINT);
     private static final int MIN_COMPARED_BYTES = 500;
 
-    @Test
-    void estimatesAreNearTheEncodedBytes(@TempDir Path directory) throws Exception {
+    @TempDir
+    private static Path directory;
+
+    private static SimulatedChain chain;
+    private static Database database;
+
+    private record Size(long estimatedBytes, long encodedBytes) {
+        double getRatio() {
+            return (double) estimatedBytes / (double) encodedBytes;
+        }
+    }
+
+    @BeforeAll
+    static void loadStore() throws Exception {
         new DataGenerator(new ChainSpec(1, 1, 120, 2000, 1500, ChainSpec.DEFAULT_END_DATE, 1), directory)
                 .generateSites(Set.of(), _ -> {});
+        chain = new SimulatedChain(directory, 0, 100);
+        database = Database.openInMemory();
+        database.run(PostgresFunctions::install);
+        loadTables(chain.getCatalog());
+    }
+
+    @AfterAll
+    static void closeStore() {
+        database.close();
+        chain.close();
+    }
+
+    @Test
+    void estimatesAreNearTheEncodedBytes() throws Exception {
         WorkloadSpec workload =
                 new WorkloadSpec(WorkloadSpec.Kind.COLD_BURST, QueryTemplate.Group.STANDARD, 1, 1000, 400, 1);
-        List<Double> ratios = new ArrayList<>();
-        double totalEstimate = 0;
-        long totalBytes = 0;
-        long customerEstimate = 0;
-        long customerBytes = 0;
-
-        try (SimulatedChain chain = new SimulatedChain(directory, 0, 100);
-                Database database = Database.openInMemory()) {
-            database.run(PostgresFunctions::install);
-            Catalog catalog = chain.getCatalog();
-            loadTables(database, catalog, directory);
-            Planner planner = new Planner(catalog, SharingMode.NONE);
-            SqlCompiler compiler = new SqlCompiler(catalog);
-            List<Slice> fragments = WorkloadGenerator.generate(directory, workload).stream()
-                    .flatMap(query ->
-                            chain
-                                    .resolveFragments(
-                                            compiler.compile(query.sql(), new QueryContext(0, "UTC", List.of())))
-                                    .stream())
-                    .filter(fragment -> fragment.definition().source().equals(new Source.Table("sales"))
-                            && !fragment.definition().keys().isEmpty())
-                    .map(fragment -> new Slice(fragment.definition(), STORE, fragment.dates()))
-                    .toList();
-            for (WindowPlan.SharedAggregate sharedAggregate : planner.plan(
-                            List.of(new QueryDemand(1, fragments)), chain.getView(), Duration.ZERO)
-                    .sharedAggregates()) {
-                long byteCount = countEncodedBytes(database, catalog, sharedAggregate.slice());
-                totalEstimate += (double) sharedAggregate.estimatedBytes();
-                totalBytes += byteCount;
-                if (sharedAggregate.slice().definition().keys().contains(CUSTOMER)) {
-                    customerEstimate += sharedAggregate.estimatedBytes();
-                    customerBytes += byteCount;
-                }
-                if (byteCount >= MIN_COMPARED_BYTES) {
-                    ratios.add((double) sharedAggregate.estimatedBytes() / (double) byteCount);
-                }
-            }
-        }
-
-        Collections.sort(ratios);
+        List<Size> sizes = measureSizes(WorkloadGenerator.generate(directory, workload).stream()
+                .map(TraceQuery::sql)
+                .toList());
+        List<Double> ratios = sizes.stream()
+                .filter(size -> size.encodedBytes() >= MIN_COMPARED_BYTES)
+                .map(Size::getRatio)
+                .sorted()
+                .toList();
+        Size total = new Size(
+                sizes.stream().mapToLong(Size::estimatedBytes).sum(),
+                sizes.stream().mapToLong(Size::encodedBytes).sum());
         assertThat(ratios).hasSizeGreaterThan(20);
-        assertThat(totalEstimate / (double) totalBytes).isBetween(0.5, 2.0);
-        assertThat((double) customerEstimate / (double) customerBytes)
-                .as("sets of customers, which are most of the unshared bytes")
-                .isBetween(0.85, 1.25);
+        assertThat(total.getRatio()).isBetween(0.5, 2.0);
         assertThat(ratios.get(ratios.size() / 2)).isBetween(0.67, 1.5);
         assertThat(ratios.subList(ratios.size() / 10, ratios.size() * 9 / 10))
                 .allMatch(ratio -> ratio > 0.25 && ratio < 4);
     }
 
-    private static void loadTables(Database database, Catalog catalog, Path directory) {
+    /** Sets of customers are most of the unshared bytes, which are the budget of the copy policy. */
+    @ParameterizedTest
+    @ValueSource(strings = {"s.customer_id IS NOT NULL", "s.promotion_id IS NOT NULL", "p.is_perishable"})
+    void filteredSetOfCustomersIsEstimatedByItsReceipts(String conjunct) {
+        String sql =
+                "SELECT s.customer_id, count(*) FROM sales s JOIN products p USING (product_id) WHERE s.sale_date > DATE '%s' - 14 AND %s GROUP BY 1"
+                        .formatted(ChainSpec.DEFAULT_END_DATE, conjunct);
+        assertThat(measureSizes(List.of(sql)))
+                .singleElement()
+                .satisfies(size -> assertThat(size.getRatio()).isBetween(0.75, 1.33));
+    }
+
+    /** Returns the size of each grouped transfer of the store's sales that the queries need without sharing. */
+    private static List<Size> measureSizes(List<String> queries) {
+        Catalog catalog = chain.getCatalog();
+        SqlCompiler compiler = new SqlCompiler(catalog);
+        List<Slice> fragments = queries.stream()
+                .flatMap(sql ->
+                        chain.resolveFragments(compiler.compile(sql, new QueryContext(0, "UTC", List.of()))).stream())
+                .filter(fragment -> fragment.definition().source().equals(new Source.Table("sales"))
+                        && !fragment.definition().keys().isEmpty())
+                .map(fragment -> new Slice(fragment.definition(), STORE, fragment.dates()))
+                .toList();
+        return new Planner(catalog, SharingMode.NONE)
+                        .plan(List.of(new QueryDemand(1, fragments)), chain.getView(), Duration.ZERO)
+                        .sharedAggregates()
+                        .stream()
+                        .map(aggregate ->
+                                new Size(aggregate.estimatedBytes(), countEncodedBytes(catalog, aggregate.slice())))
+                        .toList();
+    }
+
+    private static void loadTables(Catalog catalog) {
         for (TableSchema table : catalog.tables()) {
             Path file =
                     directory.resolve(table.isReference() ? "site_0" : "site_1").resolve(table.name() + ".parquet");
@@ -112,7 +138,7 @@ class CostModelAccuracyTest {
         }
     }
 
-    private static long countEncodedBytes(Database database, Catalog catalog, Slice sharedAggregate) {
+    private static long countEncodedBytes(Catalog catalog, Slice sharedAggregate) {
         String rowsSql = "(SELECT *, 1 AS %s FROM sales WHERE %s)"
                 .formatted(
                         SqlText.quoteIdentifier(AggregateRows.SITE.name()),
