@@ -1,5 +1,6 @@
 package dev.carpool.gateway.session;
 
+import java.util.stream.Gatherers;
 import static dev.carpool.sql.value.SqlErrors.fail;
 
 import dev.carpool.core.CarpoolException;
@@ -34,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the sources of INSERT and COPY FROM into rows for one table. */
 final class RowSources {
+    private static final int MAX_DESCRIBED_VALUE_COUNT = 4096;
+
     private final ClusterQueries queries;
     private final View table;
     private final List<TableColumn> columns;
@@ -57,15 +60,27 @@ final class RowSources {
         zone = TimeZones.parseSessionZone(queries.createContext(List.of()).timeZone());
     }
 
-    /** Returns the query that has the rows and the parameters of an INSERT. */
-    String getSourceSql(Insert insert) {
+    /** Returns the types of an INSERT's parameters. With its casts, a long VALUES list would exceed the length of a query, so it is divided. */
+    List<SqlType> describeParameters(Insert insert, List<Argument> placeholders) {
         if (insert.rows().isEmpty()) {
-            return insert.source().sql();
+            return queries.describeQuery(insert.source().sql(), placeholders).parameterTypes();
         }
         List<Integer> indexes = getValueIndexes(insert);
-        return insert.rows().stream()
-                .map(row -> formatCasts(indexes, row))
-                .collect(Collectors.joining("), (", "VALUES (", ")"));
+        List<SqlType> types = new ArrayList<>();
+        for (List<List<String>> rows : insert.rows().stream()
+                .gather(Gatherers.windowFixed(Math.ceilDiv(MAX_DESCRIBED_VALUE_COUNT, Math.max(1, indexes.size()))))
+                .toList()) {
+            List<SqlType> found = queries.describeQuery(formatValues(indexes, rows), placeholders).parameterTypes();
+            // A parameter that a query does not use is text.
+            for (int index = 0; index < found.size(); index++) {
+                if (index == types.size()) {
+                    types.add(found.get(index));
+                } else if (types.get(index).equals(SqlType.TEXT)) {
+                    types.set(index, found.get(index));
+                }
+            }
+        }
+        return types;
     }
 
     /** Returns the notices of the source query. A list of constants needs no query on the cluster. */
@@ -79,7 +94,7 @@ final class RowSources {
                 return List.of();
             }
         }
-        String sql = getSourceSql(insert);
+        String sql = insert.rows().isEmpty() ? insert.source().sql() : formatValues(getValueIndexes(insert), insert.rows());
         Result source = queries.executeSavedQuery(sql, arguments);
         List<WireType> types = Lists.map(Objects.requireNonNull(source.fields()), Field::type);
         List<Integer> indexes = getTargetIndexes(insert, types.size());
@@ -196,6 +211,10 @@ final class RowSources {
                         .rows()
                         .next())
                 .getFirst();
+    }
+
+    private String formatValues(List<Integer> indexes, List<List<String>> rows) {
+        return rows.stream().map(row -> formatCasts(indexes, row)).collect(Collectors.joining("), (", "VALUES (", ")"));
     }
 
     private String formatCasts(List<Integer> indexes, List<String> valueSqls) {
