@@ -28,4 +28,27 @@ The second coordinator step gained far less than expected, because 58% of its ti
 
 The first version also left the row iterator unconsumed, so the simple protocol sent every row again after the `COPY`. psql only warned about it.
 
-52 million rows with heaps of 1 GiB take 61 s as CSV and 66 s as Parquet, which misses a million rows a second by 15 to 20% on those three cores. The hub takes 45 s of that. Its one consumer thread reads DuckDB's text at about 0.7 microseconds a row, and is the next bottleneck; formatting the columns in Java, on all workers, would remove it.
+52 million rows with heaps of 1 GiB then took 61 s as CSV and 66 s as Parquet, which missed a million rows a second by 15 to 20% on those three cores. The hub took 45 s of that, which was put down to its one thread that reads DuckDB's text.
+
+## Bytes instead of strings
+
+**That guess was only a part of it.** Once the hub read the text as bytes, a profile of its 87 CPU-s had 7 s in that reader. DuckDB took 22 s for the residual on the same thread.
+The fragment took 33 s: it has all five columns as keys, so its groups exceeded the memory pool, and DuckDB grouped every row again.
+
+The same 52 million rows on three cores. The load average fell from 230 to 25 during these runs, which makes the earlier CPU times too high, so the gains are upper bounds.
+
+| Change | Gain by itself | Cost |
+| --- | --- | --- |
+| The hub writes a page's JSON from DuckDB's vectors, without a String for each value. | The reader takes 0.14 microseconds a row. The earlier 0.7 included DuckDB's 0.4. | None. Pages keep their format. |
+| The coordinator reads a page as ranges of one array, and writes lines to a plain array. | 0.7 to 0.33 microseconds a row. With a Netty `ByteBuf`, the lines alone took 0.25 instead of 0.09. | None |
+| A fragment with the date as a key, which exceeds the pool, is encoded every few blocks without a merge. | 33 to 6 CPU-s; the hub's peak memory from 2.4 to 1.4 GiB | A key can repeat within a site. The failed first attempt still takes 1.4 s. |
+| A large residual without `ORDER BY` streams from all of DuckDB's threads. | About 7 of its 27 s move to other threads. | Its row order varies. |
+| A weight expands with `repeat` instead of `range`, which counts in 128 bits. | 299 to 52 ns a row in DuckDB alone; at most 2 s of the export | None |
+
+Together they give 33.5 s. The roofline is the 63 CPU-s of the hub and the coordinator on three cores, or 21 s, without psql.
+
+Two changes gained nothing that could be measured. A `streaming_buffer_size` of 16 MB was removed again: the thread that fetches still did most of DuckDB's work, presumably because each fetch first refills the buffer.
+A bulk copy of the vectors' entries stayed, since it is no more code.
+
+That thread still takes 20 s, two thirds of it in DuckDB. One statement for each part of the input would spread it over all workers, but the hub would have to be told that the residual treats each row alone.
+An extract without the date column or the primary key is still grouped in DuckDB, and was not measured.

@@ -10,4 +10,4 @@
 
 **What failed on the way:** Parquet without a slot was rejected: a row group for each page makes the footer, which is held in memory, 50 times as large.
 
-**Test:** `ParquetSlotsTest`.
+**Test:** `ParquetSlotsTest`. On a cluster, the export failed beside 16 stalled CSV exports before the fix, and now succeeds beside those and 16 stalled Parquet exports.
