@@ -39,7 +39,7 @@ At first every read after a write made the leader choose a new version, so a scr
 - SQLAlchemy 2.1 could reflect no table, since it reads `default_table_access_method`. Only the real pandas showed that.
 - dbt decides from `pg_depend` which views a `DROP ... CASCADE` has removed, and sends a seed as one `INSERT` of 10,000 rows, above the limit on a statement's length. Both come from reading its macros: dbt itself could not be installed.
 - dbt-core 1.11 later ran a seed, views, a table, an incremental model, grants and tests twice without a failure. dbt-postgres was still unavailable, so a minimal psycopg2 adapter stood in for it, which does not read `pg_depend`.
-- psycopg sends pandas' `method='multi'` as one prepared `INSERT`. Its parameters' types came from a query with a cast for each value, which exceeded the limit on length at 32,000 values. It is now described in parts.
+- psycopg sends pandas' `method='multi'` as one prepared `INSERT`. Its parameters' types came from a query with a cast for each value, which exceeded the limit on length at 32,000 values. It is now described in parts. The client's own text still reaches that limit at about 55,000.
 - A removed coordinator's disk is given up, and its successor votes as soon as it has the log, before it has the files. Replacing the coordinators one by one could have lost a table. A voter is now removed only once a majority of the others hold each file.
 
 ## Speed

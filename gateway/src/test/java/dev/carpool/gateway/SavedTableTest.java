@@ -240,17 +240,19 @@ class SavedTableTest {
     void preparedInsertTakesAsManyParametersAsPostgres() throws SQLException {
         int rowCount = 32_767;
         try (Connection ann = cluster.connect(0, "stringtype=unspecified");
-                PreparedStatement insert = ann.prepareStatement("INSERT INTO frame VALUES "
-                        + String.join(", ", Collections.nCopies(rowCount, "(?, ?)")))) {
+                PreparedStatement insert = ann.prepareStatement(
+                        "INSERT INTO frame VALUES " + String.join(", ", Collections.nCopies(rowCount, "(?, ?)")))) {
             execute(ann, "CREATE TABLE frame (amount numeric(12,2), seen_at timestamp(3) with time zone)");
             for (int row = 0; row < rowCount; row++) {
                 insert.setString(2 * row + 1, "1.5");
                 insert.setString(2 * row + 2, row == 0 ? "2026-01-01 00:00+00" : null);
             }
 
-            assertThat(insert.getParameterMetaData().getParameterTypeName(2 * rowCount)).isEqualTo("timestamptz");
+            assertThat(insert.getParameterMetaData().getParameterTypeName(2 * rowCount))
+                    .isEqualTo("timestamptz");
             assertThat(insert.executeUpdate()).isEqualTo(rowCount);
-            assertThat(queryRows(ann, "SELECT sum(amount), count(seen_at) FROM frame")).containsExactly("49150.50|1");
+            assertThat(queryRows(ann, "SELECT sum(amount), count(seen_at) FROM frame"))
+                    .containsExactly("49150.50|1");
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.carpool.gateway.session;
 
-import java.util.stream.Gatherers;
 import static dev.carpool.sql.value.SqlErrors.fail;
 
 import dev.carpool.core.CarpoolException;
@@ -30,6 +29,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -70,7 +70,8 @@ final class RowSources {
         for (List<List<String>> rows : insert.rows().stream()
                 .gather(Gatherers.windowFixed(Math.ceilDiv(MAX_DESCRIBED_VALUE_COUNT, Math.max(1, indexes.size()))))
                 .toList()) {
-            List<SqlType> found = queries.describeQuery(formatValues(indexes, rows), placeholders).parameterTypes();
+            List<SqlType> found = queries.describeQuery(formatValues(indexes, rows), placeholders)
+                    .parameterTypes();
             // A parameter that a query does not use is text.
             for (int index = 0; index < found.size(); index++) {
                 if (index == types.size()) {
@@ -94,7 +95,8 @@ final class RowSources {
                 return List.of();
             }
         }
-        String sql = insert.rows().isEmpty() ? insert.source().sql() : formatValues(getValueIndexes(insert), insert.rows());
+        String sql =
+                insert.rows().isEmpty() ? insert.source().sql() : formatValues(getValueIndexes(insert), insert.rows());
         Result source = queries.executeSavedQuery(sql, arguments);
         List<WireType> types = Lists.map(Objects.requireNonNull(source.fields()), Field::type);
         List<Integer> indexes = getTargetIndexes(insert, types.size());

@@ -68,7 +68,8 @@ final class TableCommands {
             case CreateTable create
             when create.query() != null -> describe.apply(create.query().sql());
             case Insert insert ->
-                new RowSources(queries, getTable(insert.tableName(), "INSERT")).describeParameters(insert, placeholders);
+                new RowSources(queries, getTable(insert.tableName(), "INSERT"))
+                        .describeParameters(insert, placeholders);
             case Delete delete ->
                 queries.callWithRelation(
                         numberRows(getTable(delete.tableName(), "DELETE")),
