@@ -178,7 +178,7 @@ final class TablePlanner implements ScanPlan.Planner, AutoCloseable {
         ObservedRead read = observed;
         if (read != null) {
             selector.finishWaiting(read);
-            selector.addPastRead(read.withMeasuredCost(tasks.getWorkerNanos(), plannedCost));
+            selector.addPastRead(read.withMeasuredCost(tasks.getWorkerNanos(), plannedCost).withWeight(selector.recurrences.weighRead(fragment)));
         }
     }
 

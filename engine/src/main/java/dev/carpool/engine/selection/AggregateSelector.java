@@ -71,6 +71,8 @@ public final class AggregateSelector {
     /** The hash table of a build takes about this much for each group. */
     private static final int BUILD_BYTES_PER_ROW = 200;
 
+    public final Recurrences recurrences = new Recurrences();
+
     private final MaterializedAggregates aggregates;
     private final AggregateBuilder builder;
     private final SelectionLimits limits;

@@ -37,8 +37,7 @@ public final class DeferredReads {
     /** {@code inputs} fixes no site, so it keeps no segment. {@code chargedBytes} is 0 once the read is removed. */
     private record Deferred(
             Inputs inputs,
-            AggregateDefinition fragment,
-            ColumnsKey columns,
+            AggregateDefinition fragment, double weight, ColumnsKey columns,
             AtomicReference<IntRanges> missingDates,
             long addedNanos,
             AtomicLong chargedBytes) {
@@ -50,14 +49,13 @@ public final class DeferredReads {
     private record ColumnsKey(String table, Set<String> names, IntRanges siteIds) {}
 
     /** Removes the oldest reads beyond {@link #MAX_READ_COUNT} or {@link #MAX_DEFINITION_BYTES}. */
-    public void addRead(Inputs inputs, AggregateDefinition fragment, ReadPlan.Region region) {
+    public void addRead(Inputs inputs, AggregateDefinition fragment, ReadPlan.Region region, double weight) {
         Set<String> columnNames =
                 fragment.getReadColumns().getOrDefault(inputs.table().table(), Set.of());
         long byteCount = HeapSize.estimateBytes(fragment);
         Deferred read = new Deferred(
                 inputs,
-                fragment,
-                new ColumnsKey(inputs.table().table(), columnNames, region.siteIds()),
+                fragment, weight, new ColumnsKey(inputs.table().table(), columnNames, region.siteIds()),
                 new AtomicReference<>(region.dates()),
                 System.nanoTime(),
                 new AtomicLong(byteCount));
@@ -106,8 +104,7 @@ public final class DeferredReads {
                             read.fragment(),
                             shape,
                             new DateGroups(read.inputs().table(), read.fragment()),
-                            List.of(new ReadPlan.Region(read.columns().siteIds(), dates)),
-                            0));
+                            List.of(new ReadPlan.Region(read.columns().siteIds(), dates)), 0).withWeight(read.weight()));
                 }
             }
         }

@@ -73,13 +73,15 @@ public final class ObservedRead {
     public ObservedRead withMeasuredCost(long cpuNanos, long rowCount) {
         double measuredRowCost =
                 (double) (cpuNanos - FIXED_NANOS) / NANOS_PER_COST_UNIT / (double) Math.max(1, rowCount);
-        return new ObservedRead(
-                inputs,
-                shape,
-                readsSite,
-                Math.clamp(measuredRowCost, MIN_ROW_COST, MAX_ROW_COST),
-                dateGroups,
-                regions,
-                cost);
+        return withRowCost(Math.clamp(measuredRowCost, MIN_ROW_COST, MAX_ROW_COST));
+    }
+
+    /** Returns this read as if it had occurred some times. */
+    public ObservedRead withWeight(double weight) {
+        return withRowCost(weight * rowCost);
+    }
+
+    private ObservedRead withRowCost(double newRowCost) {
+        return new ObservedRead(inputs, shape, readsSite, newRowCost, dateGroups, regions, cost);
     }
 }
