@@ -107,13 +107,14 @@ final class Materialization {
             deferredReads.addRead(
                     new Inputs(table, database, 0, Map.of(), replicas),
                     fragment,
-                    new ReadPlan.Region(siteIds, table.date() == null ? Periods.UNDATED : dates), selector.recurrences.weighRead(fragment));
+                    new ReadPlan.Region(siteIds, table.date() == null ? Periods.UNDATED : dates),
+                    selector.recurrences.weighRead(fragment));
         }
     }
 
     void advance(ComputeContext context, ReplicaSource replicas, long version) {
         selector.recurrences.countVersion();
- long deadlineNanos = System.nanoTime() + MAX_MAINTENANCE_DELAY.toNanos();
+        long deadlineNanos = System.nanoTime() + MAX_MAINTENANCE_DELAY.toNanos();
         aggregates.advance(
                 version,
                 table -> createInputs(new ScanSource.StoredRows(context, new Source.Table(table)), replicas, version),

@@ -178,7 +178,8 @@ final class TablePlanner implements ScanPlan.Planner, AutoCloseable {
         ObservedRead read = observed;
         if (read != null) {
             selector.finishWaiting(read);
-            selector.addPastRead(read.withMeasuredCost(tasks.getWorkerNanos(), plannedCost).withWeight(selector.recurrences.weighRead(fragment)));
+            selector.addPastRead(read.withMeasuredCost(tasks.getWorkerNanos(), plannedCost)
+                    .withWeight(selector.recurrences.weighRead(fragment)));
         }
     }
 

@@ -37,7 +37,9 @@ public final class DeferredReads {
     /** {@code inputs} fixes no site, so it keeps no segment. {@code chargedBytes} is 0 once the read is removed. */
     private record Deferred(
             Inputs inputs,
-            AggregateDefinition fragment, double weight, ColumnsKey columns,
+            AggregateDefinition fragment,
+            double weight,
+            ColumnsKey columns,
             AtomicReference<IntRanges> missingDates,
             long addedNanos,
             AtomicLong chargedBytes) {
@@ -55,7 +57,9 @@ public final class DeferredReads {
         long byteCount = HeapSize.estimateBytes(fragment);
         Deferred read = new Deferred(
                 inputs,
-                fragment, weight, new ColumnsKey(inputs.table().table(), columnNames, region.siteIds()),
+                fragment,
+                weight,
+                new ColumnsKey(inputs.table().table(), columnNames, region.siteIds()),
                 new AtomicReference<>(region.dates()),
                 System.nanoTime(),
                 new AtomicLong(byteCount));
@@ -100,11 +104,13 @@ public final class DeferredReads {
                 Shape shape = Shape.of(read.fragment(), inputs.table().date());
                 if (!shape.hasTimestampBound()) {
                     readable.add(new ObservedRead(
-                            inputs,
-                            read.fragment(),
-                            shape,
-                            new DateGroups(read.inputs().table(), read.fragment()),
-                            List.of(new ReadPlan.Region(read.columns().siteIds(), dates)), 0).withWeight(read.weight()));
+                                    inputs,
+                                    read.fragment(),
+                                    shape,
+                                    new DateGroups(read.inputs().table(), read.fragment()),
+                                    List.of(new ReadPlan.Region(read.columns().siteIds(), dates)),
+                                    0)
+                            .withWeight(read.weight()));
                 }
             }
         }

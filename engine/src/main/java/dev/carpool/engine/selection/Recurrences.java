@@ -34,6 +34,8 @@ public final class Recurrences {
     /** Records a read, and returns its weight as evidence of future reads. */
     public double weighRead(AggregateDefinition fragment) {
         long count = versionCount.get();
-        return count - firstReads.get(fragment.hashCode(), _ -> count) >= MIN_VERSION_COUNT ? RECURRING_WEIGHT : NEW_WEIGHT;
+        return count - firstReads.get(fragment.hashCode(), _ -> count) >= MIN_VERSION_COUNT
+                ? RECURRING_WEIGHT
+                : NEW_WEIGHT;
     }
 }

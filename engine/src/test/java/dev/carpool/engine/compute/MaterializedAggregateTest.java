@@ -291,8 +291,8 @@ class MaterializedAggregateTest {
         for (int round = 0; round < 2; round++) {
             for (int index = 0; index < 500; index++) {
                 deferredReads.addRead(inputs, fragment, new ReadPlan.Region(ALL_SITES, IntRanges.ALL), 1);
- }
- assertThat(deferredReads.takeReadable(replicas.getVersion()).size()).isBetween(300, 335);
+            }
+            assertThat(deferredReads.takeReadable(replicas.getVersion()).size()).isBetween(300, 335);
         }
     }
 

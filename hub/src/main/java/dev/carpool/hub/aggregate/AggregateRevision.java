@@ -12,8 +12,18 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The aggregate rows of one definition at one site, on some dates and at one version. It is immutable. */
-public final class AggregateRevision implements MaterializedAggregate {
+/**
+ * The aggregate rows of one definition that a site has sent, on some dates and at one version: the unit that a hub saves,
+ * replicates and evicts. It is immutable, and may share segments with other revisions.
+ *
+ * <ul>
+ *   <li>Its rows are exactly the definition's result at the version, within one incarnation of each source. An instance
+ *       that is pinned for an older query is exact only on the dates of its pin.
+ *   <li>Any subset of its dates can be read if the date is a key. Otherwise it is read whole.
+ *   <li>It can be computed again from the site, so removing it never changes an answer.
+ * </ul>
+ */
+public final class AggregateRevision {
     /** Interns the definitions, since each site's revision is decoded separately from the disk or another hub. */
     private static final Interner<AggregateDefinition> DEFINITIONS = Interner.newWeakInterner();
 
@@ -69,17 +79,14 @@ public final class AggregateRevision implements MaterializedAggregate {
         return DEFINITIONS.intern(definition);
     }
 
-    @Override
     public AggregateDefinition getDefinition() {
         return description.definition();
     }
 
-    @Override
     public IntRanges getDates() {
         return description.dates();
     }
 
-    @Override
     public long getVersion() {
         return description.version();
     }
@@ -132,7 +139,6 @@ public final class AggregateRevision implements MaterializedAggregate {
     }
 
     /** Returns the description, the base, and any changes. */
-    @Override
     public Stream<Segment> streamSegments() {
         return Stream.concat(Stream.of(getStoredDescription(), base), Stream.ofNullable(changes));
     }

@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs the updates of one cover at one version: transfers from sites, and replays of their change logs. */
 final class AggregateUpdater {
-    /** Signed aggregate rows stay apart from their base, whose roll-ups are cached, until they reach this share of it. */
+    /** Signed aggregate rows stay apart from their base, whose decoded columns are cached, until they reach this share of it. */
     private static final int BASE_AGGREGATE_ROWS_PER_CHANGE = 4;
 
     private static final int MIN_MERGED_CHANGES = 256;

@@ -4,7 +4,6 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.hub.aggregate.AggregateRevision;
-import dev.carpool.hub.aggregate.MaterializedAggregate;
 import dev.carpool.hub.link.SiteGateway;
 import dev.carpool.sql.function.StoredAggregates;
 import dev.carpool.storage.segment.JsonSegments;
@@ -73,9 +72,9 @@ final class SiteFiles {
             return;
         }
         SiteState state = site.getState();
-        List<? extends MaterializedAggregate> revisions = state.aggregates().getDurableRevisions();
+        List<AggregateRevision> revisions = state.aggregates().getDurableRevisions();
         Set<Segment> segments = Stream.concat(
-                        state.streamTableSegments(), revisions.stream().flatMap(MaterializedAggregate::streamSegments))
+                        state.streamTableSegments(), revisions.stream().flatMap(AggregateRevision::streamSegments))
                 .collect(Collectors.toSet());
         heldBytes = SegmentStore.sumBytes(segments.stream());
         try {

@@ -9,7 +9,6 @@ import dev.carpool.engine.table.ChangedDates;
 import dev.carpool.engine.table.ColumnSegment;
 import dev.carpool.engine.table.TableReplica;
 import dev.carpool.hub.aggregate.AggregateRevision;
-import dev.carpool.hub.aggregate.MaterializedAggregate;
 import dev.carpool.hub.aggregate.SiteAggregates;
 import dev.carpool.hub.link.Freshness;
 import dev.carpool.hub.store.SiteState.SiteConfirmation;
@@ -81,7 +80,7 @@ record SiteManifest(
     }
 
     static SiteManifest describeState(
-            SiteStore site, SiteState state, List<? extends MaterializedAggregate> revisions, StoreClock clock) {
+            SiteStore site, SiteState state, List<AggregateRevision> revisions, StoreClock clock) {
         long nowNanos = clock.getNanos();
         return new SiteManifest(
                 FORMAT_VERSION,

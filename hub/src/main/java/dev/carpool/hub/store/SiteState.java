@@ -9,7 +9,7 @@ import dev.carpool.engine.compute.SiteRows;
 import dev.carpool.engine.table.ChangedDates;
 import dev.carpool.engine.table.SiteSnapshot;
 import dev.carpool.engine.table.TableReplica;
-import dev.carpool.hub.aggregate.MaterializedAggregate;
+import dev.carpool.hub.aggregate.AggregateRevision;
 import dev.carpool.hub.aggregate.SiteAggregates;
 import dev.carpool.hub.link.Freshness;
 import dev.carpool.storage.segment.Segment;
@@ -113,7 +113,7 @@ public record SiteState(
     Stream<Segment> streamSegments() {
         return Stream.concat(
                 streamTableSegments(),
-                aggregates.getAllRevisions().stream().flatMap(MaterializedAggregate::streamSegments));
+                aggregates.getAllRevisions().stream().flatMap(AggregateRevision::streamSegments));
     }
 
     Map<Long, Segment> getSegmentsById() {
