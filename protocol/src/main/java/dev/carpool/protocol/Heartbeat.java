@@ -107,6 +107,7 @@ public record Heartbeat(
      * A hub's state.
      *
      * @param latestCommitVersion the highest version that any site has reported to the hub as committed or closed, except the future ones
+     * @param referenceCommitVersion the latest commit that site 0 has reported to the hub, or 0
      * @param futureCommitVersions by site id, the latest commits that are implausibly far ahead of the hub's clock
      * @param recoveryCount grows when a site gets a new incarnation
      * @param epochMicros the hub's clock
@@ -125,6 +126,7 @@ public record Heartbeat(
     public record Reply(
             IntRanges connectedSites,
             long latestCommitVersion,
+            long referenceCommitVersion,
             Map<Integer, Long> futureCommitVersions,
             long recoveryCount,
             long epochMicros,

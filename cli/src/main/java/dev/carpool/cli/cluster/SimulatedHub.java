@@ -94,6 +94,7 @@ final class SimulatedHub implements AutoCloseable {
         return new Heartbeat.Reply(
                 connectedSites,
                 0,
+                0,
                 Map.of(),
                 0,
                 epochMicros,

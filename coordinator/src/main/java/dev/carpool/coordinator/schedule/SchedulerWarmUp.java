@@ -92,6 +92,7 @@ final class SchedulerWarmUp implements HubCaller {
                 new Heartbeat.Reply(
                         view.topology().getSiteIds(),
                         0,
+                        0,
                         Map.of(),
                         0,
                         TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis()),

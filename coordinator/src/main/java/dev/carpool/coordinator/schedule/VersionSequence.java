@@ -3,6 +3,7 @@ package dev.carpool.coordinator.schedule;
 import dev.carpool.coordinator.cluster.ClusterClock;
 import dev.carpool.coordinator.loop.EventLoop;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -32,8 +33,13 @@ final class VersionSequence {
     private long expiredVersion;
     private boolean isOutageStarting;
 
-    /** The time from the last completed announcement until queries moved to its version. */
-    private long announcementNanos;
+    /**
+     * The time from the last completed announcement until queries moved to its version, by whether it included a commit to the
+     * reference tables. Hubs then correct their aggregates, so such an announcement says little about the others.
+     */
+    private final Map<Boolean, Long> announcementNanos = new HashMap<>();
+
+    private long referenceCommitVersion;
 
     private volatile long currentVersion;
 
@@ -55,6 +61,13 @@ final class VersionSequence {
             commitObservedAtNanos = loop.getNanos();
         }
         return commitVersion <= latestCommitVersion;
+    }
+
+    /** Records the latest commit that site 0 has reported to some hub. It only affects when the next version is announced. */
+    void observeReferenceCommit(long commitVersion) {
+        if (commitVersion <= latestCommitVersion) {
+            referenceCommitVersion = Math.max(referenceCommitVersion, commitVersion);
+        }
     }
 
     /** Makes the next window take a new version, since results at the earlier ones may have rows that a site has lost. */
@@ -124,7 +137,9 @@ final class VersionSequence {
             return false;
         }
         long overdueNanos = getAgeNanos(chosenAtNanos.lastKey()) - intervalNanos;
-        long leadNanos = Math.max(0, announcementNanos - intervalNanos / TOLERATED_DELAY_DIVISOR);
+        boolean hasReferenceCommit = referenceCommitVersion > chosenAtNanos.lastKey();
+        long leadNanos = Math.max(
+                0, announcementNanos.getOrDefault(hasReferenceCommit, 0L) - intervalNanos / TOLERATED_DELAY_DIVISOR);
         if (overdueNanos < -leadNanos || overdueNanos > announcementWaitNanos) {
             return false;
         }
@@ -149,8 +164,11 @@ final class VersionSequence {
 
     void useAnnouncedVersion() {
         if (isAnnouncing()) {
+            // Site 0 may have reported the commit only during the announcement.
+            announcementNanos.put(
+                    referenceCommitVersion > currentVersion && referenceCommitVersion <= announcedVersion,
+                    Math.min(getAgeNanos(announcedVersion), announcementWaitNanos));
             currentVersion = announcedVersion;
-            announcementNanos = Math.min(getAgeNanos(announcedVersion), announcementWaitNanos);
         }
     }
 

@@ -303,6 +303,7 @@ final class WindowScheduler implements QueryScheduler {
             copyBarriers.handleReport(hub, reply.copies());
             versions.observeCommit(reply.latestCommitVersion());
             reply.futureCommitVersions().values().forEach(versions::observeCommit);
+            versions.observeReferenceCommit(reply.referenceCommitVersion());
         }
 
         @Override

@@ -133,6 +133,11 @@ final class TestingHubs implements HubCaller {
     int siteWaitCount;
 
     int announcementCount;
+
+    /** The latest commit that site 0 has reported. The version that first includes it takes {@link #correctionTime} longer to reach. */
+    long referenceCommitVersion;
+
+    Duration correctionTime = Duration.ZERO;
     int resolutionCount;
     /** What each hub reports for each open fragment in each heartbeat. */
     Cost fragmentCostPerHeartbeat = Cost.ZERO;
@@ -430,7 +435,8 @@ final class TestingHubs implements HubCaller {
                                 .subtract(hub.closedSites)
                                 .subtract(IntRanges.from(
                                         newCopyIds.keySet().stream().mapToInt(siteId -> siteId))),
-                        0,
+                        referenceCommitVersion,
+                        referenceCommitVersion,
                         futureCommitVersions,
                         recoveryCount,
                         loop.getTrueEpochMicros() + hub.clockOffset.toNanos() / 1000,
@@ -608,6 +614,8 @@ final class TestingHubs implements HubCaller {
         long version = heartbeat.announcedVersion();
         if (version != 0 && version != hub.announcedVersion) {
             announcementCount++;
+            boolean hasReferenceCommit =
+                    hub.announcedVersion < referenceCommitVersion && referenceCommitVersion <= version;
             hub.announcedVersion = version;
             Duration longestDelay = Duration.ZERO;
             for (int siteId : heartbeat.sites().union(IntRanges.of(0)).stream().toArray()) {
@@ -615,7 +623,9 @@ final class TestingHubs implements HubCaller {
                 loop.schedule(delay, () -> closeVersion(List.of(siteId), version));
                 longestDelay = Collections.max(List.of(longestDelay, delay));
             }
-            loop.schedule(longestDelay, () -> hub.reachedVersion = version);
+            loop.schedule(
+                    longestDelay.plus(hasReferenceCommit ? correctionTime : Duration.ZERO),
+                    () -> hub.reachedVersion = version);
         }
     }
 

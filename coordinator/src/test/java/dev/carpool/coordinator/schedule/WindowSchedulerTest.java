@@ -23,6 +23,7 @@ import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.ResultColumn;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -685,6 +686,28 @@ class WindowSchedulerTest {
         assertThat(simulation.hubs.announcementCount + simulation.hubs.resolutionCount)
                 .isZero();
         assertThat(runQuery(0).stalenessMs()).isLessThan(1000);
+    }
+
+    @Test
+    void announcesEarlierOnlyAfterACommitToTheReferenceTables() {
+        simulation.hubs.correctionTime = Duration.ofSeconds(5);
+        List<Long> versions = new ArrayList<>(List.of(runQuery(0).snapshotVersion()));
+        for (int index = 0; index < 600; index++) {
+            Submission query = simulation.submit("SELECT " + index, Sites.ALL);
+            simulation.runFor(Duration.ofMillis(250));
+            QueryOutcome outcome = query.outcome.resultNow();
+            // The first slow announcement is not foreseen.
+            assertThat(outcome.stalenessMs()).isLessThan(versions.size() <= 3 ? 15_000 : 12_500);
+            if (outcome.snapshotVersion() != versions.getLast()) {
+                versions.add(outcome.snapshotVersion());
+                if (versions.size() % 3 == 0) {
+                    simulation.hubs.referenceCommitVersion = outcome.snapshotVersion() + 1;
+                }
+            }
+        }
+
+        // Two of three versions keep the whole interval of 10 s.
+        assertThat(versions).hasSize(16);
     }
 
     @Test

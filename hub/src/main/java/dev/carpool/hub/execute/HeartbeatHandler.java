@@ -112,6 +112,7 @@ final class HeartbeatHandler {
                 gateway.getConnectedSites().subtract(store.getUnfilledSites()),
                 // A new leader must not take a version below those at which the hubs hold an offline site's data.
                 Math.max(gateway.getLatestCommitVersion(), gateway.getLatestClosedVersion()),
+                gateway.getReferenceCommitVersion(),
                 gateway.getFutureCommitVersions(),
                 gateway.countRecoveries(),
                 ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),

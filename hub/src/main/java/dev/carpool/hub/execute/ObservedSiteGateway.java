@@ -113,6 +113,11 @@ public final class ObservedSiteGateway implements SiteGateway {
     }
 
     @Override
+    public long getReferenceCommitVersion() {
+        return delegate.getReferenceCommitVersion();
+    }
+
+    @Override
     public long getSiteClockMicros(IntRanges offlineSites) {
         return delegate.getSiteClockMicros(offlineSites);
     }

@@ -7,6 +7,7 @@ import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.config.ClusterStateSettings;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.fairness.WorkOwner;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.protocol.CopyOrder;
@@ -74,6 +75,11 @@ final class RemoteSiteGateway implements SiteGateway {
                 ? sites.getLatestCommitVersion()
                 : getCommitVersions(version -> version <= maxVersion).values().stream()
                         .reduce(0L, Math::max);
+    }
+
+    @Override
+    public long getReferenceCommitVersion() {
+        return marks.getMark(SiteLink.REFERENCE_SITE_ID).latestCommitVersion();
     }
 
     @Override

@@ -39,6 +39,11 @@ public interface SiteGateway {
         return 0;
     }
 
+    /** Returns the latest commit that site 0 has reported; 0 if unknown. */
+    default long getReferenceCommitVersion() {
+        return 0;
+    }
+
     /** Returns the copies that wait for a barrier, and the stored order unless it has {@code expectedRevision}. */
     default CopyReport reportCopies(CopyOrder.Revision expectedRevision) {
         return CopyReport.EMPTY;
