@@ -79,8 +79,12 @@ public final class ValueDictionary {
         return codes;
     }
 
-    /** Replaces numbers by their codes. It holds the lock only to look up the distinct values. */
+    /** Replaces numbers by their codes. If they outnumber the codes, it holds the lock only to look up the distinct values. */
     void encodeNumbers(long[] values) {
+        if (values.length < size) {
+            encodeDistinctNumbers(values);
+            return;
+        }
         long[] distinctValues = LongIndex.replaceWithIndexes(values);
         encodeDistinctNumbers(distinctValues);
         for (int row = 0; row < values.length; row++) {
