@@ -26,13 +26,13 @@ percentiles and subqueries of two bursts and a quarter of an hour, on 346 millio
 
 | Change | Gain | Cost |
 | --- | --- | --- |
-| An inverted index of a cached column, and full vectors after a filter | Bursts: 15%. Finding a supplier's rows takes 0.02 ns a row instead of 0.73, and a category's 0.14 instead of 0.8. | 3.3 bytes a row, which is up to 1.1 GB; 10 scans' time to build |
+| An inverted index of a cached column, and full vectors after a filter | Bursts: 15%. In a microbenchmark, finding a supplier's rows takes 0.02 ns a row instead of 0.73, and a category's 0.14 instead of 0.8. | 3.3 bytes a row, which is up to 1.1 GB; 10 scans' time to build |
 | That index for the rows of a moved product | Their search was 7% of the time between bursts, and is 1%. | |
 | One pass from a code to its group's position, and sums at constant offsets | Bursts: 7% | |
 | Counting the values that occur once among all hubs without a hash table; distinct counts in the loop of the sums | Distinct, with the previous row: 17% for customers, and 10% for receipts | Up to 4 bytes a value while counting |
-| A pool of two thirds of a large heap | Columns take 15 bytes a row, and with indexes and other tables 7 GB. Half of 19 GiB left them about 5 beside the aggregates. In a pool of 7.4 GB, decoding was 17% of a new burst, and in 12.9 GB it was 3%. | The collector may drop columns, so that the smaller slack cannot end the process. |
+| A pool of two thirds of a large heap | Columns take 15 bytes a row, and with indexes and other tables 7 GB. Half of 19 GiB left them about 5 beside the aggregates. In a pool of 7.4 GB, decoding was 17% of a new burst, and in 12.9 GB 3% of four bursts. | The collector may drop columns, so that the smaller slack cannot end the process. |
 | Marking from 80% of the heap on, and a young generation of at most 15% | With a full pool, collection fell from 8.5% to 5.6% of the CPU time: 5 marking cycles instead of 19, and 1 failed evacuation instead of 16. | In the cold burst it rose from 14% to 16%. |
-| `greatest`, `least`, `abs`, rounding, division by a constant, and a `CASE` of labels, over several columns | Of 53 varied queries, 17 had a fragment that the engine refused, and 6 have. Not timed. | |
+| `greatest`, `least`, `abs`, rounding, division by a constant, and a `CASE` of labels, over several columns | Of 53 varied queries, 16 had a fragment that the engine refused, and 5 have. Not timed. | |
 | Grouping site by site in Java when the shard's groups exceed the pool | Not measured; see below | |
 
 None changes the bytes on a link or on disk.
@@ -47,7 +47,7 @@ The rest is the instructions of the scattered additions, for which there is no v
 
 | Option | Result |
 | --- | --- |
-| The index for a department's products too | 9.5 against 9.5 s: its cache misses cost what the scan does. It is used for filters that accept under about 4% of the codes. |
+| The index for a department's products too | 9.5 against 9.5 s: its cache misses cost what the scan does. It is used for filters that accept under about 6% of the codes. |
 | Testing eight codes into a byte, and listing the bits | 0.55 ns a row instead of 0.71 at a pass rate of 7%, and no gain from 14% on. That is 2% of a burst, for a second table of flags. |
 | The Vector API's gather for that test | 0.40 ns before listing the bits, so about 3% of a burst. It needs an incubating module, and is slow until it is compiled. |
 | Sharing a filter's rows among a burst's fragments | Only 13% to 22% of the rows that a burst tested by their code had been tested for the same codes in the last 3 s. That is 1.5% of a burst. |
