@@ -30,6 +30,7 @@ percentiles and subqueries of two bursts and a quarter of an hour, on 346 millio
 | That index for the rows of a moved product | Their search was 7% of the time between bursts, and is 1%. | |
 | One pass from a code to its group's position, and sums at constant offsets | Bursts: 7% | |
 | Counting the values that occur once among all hubs without a hash table; distinct counts in the loop of the sums | Distinct, with the previous row: 17% for customers, and 10% for receipts | Up to 4 bytes a value while counting |
+| An array for small negative keys and NULL too, dense groups for a number with many other keys, and no list for a filter that passes nine rows in ten | Five percentiles of 27 million rows: 2.0 to 1.4 s, in consecutive runs. Distinct: 8%. | |
 | A pool of two thirds of a large heap | Columns take 15 bytes a row, and with indexes and other tables 7 GB. Half of 19 GiB left them about 5 beside the aggregates. In a pool of 7.4 GB, decoding was 17% of a new burst, and in 12.9 GB 3% of four bursts. | The collector may drop columns, so that the smaller slack cannot end the process. |
 | Marking from 80% of the heap on, and a young generation of at most 15% | With a full pool, collection fell from 8.5% to 5.6% of the CPU time: 5 marking cycles instead of 19, and 1 failed evacuation instead of 16. | In the cold burst it rose from 14% to 16%. |
 | `greatest`, `least`, `abs`, rounding, division by a constant, and a `CASE` of labels, over several columns | Of 53 varied queries, 16 had a fragment that the engine refused, and 5 have. Not timed. | |

@@ -42,7 +42,7 @@ public final class Aggregation extends BlockScan {
     Aggregation(
             AggregationPlan plan, Predicate<String> isClustered, boolean collectsValues, @Nullable CodeSets codeSets) {
         // Hashing a rejected row costs more than removing it from the selection.
-        super(plan, plan.hashesKeys() ? 1 : 0.5);
+        super(plan, plan.hashesKeys() ? 0.9 : 0.5);
         this.collectsValues = collectsValues;
         this.codeSets = codeSets;
         hasDateKey = plan.findDateKey() >= 0;

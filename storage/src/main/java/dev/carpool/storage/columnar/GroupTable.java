@@ -22,10 +22,6 @@ final class GroupTable {
     /** Clearing and inspecting this many accumulators costs about as much as hashing one row's key. */
     private static final int DENSE_VALUES_PER_ROW = 4;
 
-    /** Each value of a number key occurs with few of the coded keys' tuples, so with more tuples most dense groups stay empty. */
-    private static final int MAX_DENSE_TUPLES_PER_NUMBER = 16;
-
-    private final boolean hasNumberKeys;
     private final boolean isSequential;
 
     private final List<KeyPart> parts;
@@ -58,7 +54,6 @@ final class GroupTable {
         this.isSequential = isSequential;
         this.parts = steps.parts();
         this.accumulators = accumulators;
-        hasNumberKeys = !steps.numberKeys().isEmpty();
         this.maxDenseValueCount = maxDenseBytes / Long.BYTES;
         outerIndex = new TupleIndex(steps.numberKeys().size());
         weights = new long[parts.size() + 1];
@@ -262,12 +257,10 @@ final class GroupTable {
         return digits;
     }
 
-    /** The product with the reciprocal is the quotient or 1 less, and costs a fifth of a division. */
     private static void removeDigits(long[] keys, long weight, int[] digits) {
         long reciprocal = Long.divideUnsigned(-1L, weight);
         for (int row = 0; row < keys.length; row++) {
-            long quotient = Math.unsignedMultiplyHigh(keys[row], reciprocal);
-            quotient += (weight - 1 - (keys[row] - quotient * weight)) >>> 63;
+            long quotient = ScalarOperator.divideUnsigned(keys[row], weight, reciprocal);
             digits[row] = (int) quotient;
             keys[row] -= quotient * weight;
         }
@@ -287,7 +280,7 @@ final class GroupTable {
         double groupCount = (double) getOuterCapacity() * (double) candidateWeights[parts.size()] * margin;
         double valueCount = groupCount * accumulators.getStride();
         return valueCount < maxDenseValueCount
-                && !(hasNumberKeys && candidateWeights[parts.size()] > (isSequential ? 1 : MAX_DENSE_TUPLES_PER_NUMBER))
+                && !(isSequential && candidateWeights[parts.size()] > 1)
                 && (groupCount <= MIN_DENSE_GROUPS
                         || valueCount <= (double) (DENSE_VALUES_PER_ROW * rowCount)
                         || candidateWeights[parts.size()] == 1);

@@ -20,6 +20,10 @@ final class TupleIndex {
 
     private static final int TABLE_OVERHEAD_BYTES = 80;
     private static final int SMALL_VALUE_COUNT = 1 << 15;
+    private static final int MIN_SMALL_VALUE = -(1 << 12);
+
+    /** Hashing this many values repays an array of the small ones. */
+    private static final int MIN_SMALL_LOOKUPS = 8192;
 
     private final int width;
     private final List<HashTable> tables = new ArrayList<>();
@@ -43,7 +47,7 @@ final class TupleIndex {
 
         long lookupCount;
 
-        /** For each small single value, its index plus 1, or 0 if that is not known. It is empty until there are many lookups. */
+        /** For each small single value, and last for NULL, its index plus 1, or 0 if that is not known. It is empty until there are many lookups. */
         int[] smallIndexes = {};
     }
 
@@ -76,9 +80,9 @@ final class TupleIndex {
             return;
         }
         HashTable table = tables.get(tableIndex);
-        if (width == 1 && isSmall(vectors[0][0]) && isSmall(vectors[0][count - 1])) {
+        if (width == 1 && isMostlySmall(vectors[0], count)) {
             table.lookupCount += count;
-            if (table.lookupCount > SMALL_VALUE_COUNT) {
+            if (table.lookupCount > MIN_SMALL_LOOKUPS) {
                 addSmallValues(tableIndex, vectors[0], count, indexes);
                 return;
             }
@@ -118,7 +122,14 @@ final class TupleIndex {
     }
 
     private static boolean isSmall(long value) {
-        return Long.compareUnsigned(value, SMALL_VALUE_COUNT) < 0;
+        return Long.compareUnsigned(value - MIN_SMALL_VALUE, SMALL_VALUE_COUNT) < 0;
+    }
+
+    /** Samples three of the first count values. */
+    private static boolean isMostlySmall(long[] values, int count) {
+        return isSmall(values[0])
+                ? isSmall(values[count / 2]) || isSmall(values[count - 1])
+                : isSmall(values[count / 2]) && isSmall(values[count - 1]);
     }
 
     private int addPrefix(long prefix) {
@@ -149,17 +160,21 @@ final class TupleIndex {
     private void addSmallValues(int tableIndex, long[] values, int count, long[] indexes) {
         HashTable table = tables.get(tableIndex);
         if (table.smallIndexes.length == 0) {
-            table.smallIndexes = new int[SMALL_VALUE_COUNT];
+            table.smallIndexes = new int[SMALL_VALUE_COUNT + 1];
             tableBytes += (long) Integer.BYTES * SMALL_VALUE_COUNT;
         }
         int[] smallIndexes = table.smallIndexes;
         long[] missedRows = ScanCursor.borrowVector();
         int missCount = 0;
         for (int row = 0; row < count; row++) {
-            long isLarge = Flags.isNonZero(values[row] & -SMALL_VALUE_COUNT);
-            indexes[row] = (smallIndexes[(int) values[row] & (SMALL_VALUE_COUNT - 1)] - 1) | -isLarge;
-            missedRows[missCount] = row;
-            missCount += (int) (indexes[row] >>> 63);
+            long offset = values[row] - MIN_SMALL_VALUE;
+            int entry = (offset & -SMALL_VALUE_COUNT) == 0
+                    ? smallIndexes[(int) offset]
+                    : values[row] == PackedColumn.NULL ? smallIndexes[SMALL_VALUE_COUNT] : 0;
+            indexes[row] = entry - 1L;
+            if (entry == 0) {
+                missedRows[missCount++] = row;
+            }
         }
         if (missCount > 0) {
             long[] missedValues = ScanCursor.borrowVector();
@@ -171,7 +186,9 @@ final class TupleIndex {
             for (int miss = 0; miss < missCount; miss++) {
                 indexes[(int) missedRows[miss]] = found[miss];
                 if (isSmall(missedValues[miss])) {
-                    smallIndexes[(int) missedValues[miss]] = (int) found[miss] + 1;
+                    smallIndexes[(int) missedValues[miss] - MIN_SMALL_VALUE] = (int) found[miss] + 1;
+                } else if (missedValues[miss] == PackedColumn.NULL) {
+                    smallIndexes[SMALL_VALUE_COUNT] = (int) found[miss] + 1;
                 }
             }
             ScanCursor.returnVector(found);
