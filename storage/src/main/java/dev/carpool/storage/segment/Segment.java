@@ -1,5 +1,7 @@
 package dev.carpool.storage.segment;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.Checksums;
 import dev.carpool.core.ErrorCode;
@@ -28,6 +30,8 @@ public final class Segment {
     private static final int ROWS_PER_RANDOM_READ = 12;
 
     private final SegmentHeader header;
+    private final long rowCount;
+    private final Set<Long> prefetchedOffsets = ConcurrentHashMap.newKeySet();
     private volatile MemorySegment bytes;
     private volatile boolean isCorrupt;
     private volatile long decodedBytes;
@@ -35,6 +39,7 @@ public final class Segment {
     Segment(SegmentHeader header, MemorySegment bytes) {
         this.header = header;
         this.bytes = bytes;
+        rowCount = header.blocks().stream().mapToLong(block -> block.dateRuns().getRowCount()).sum();
     }
 
     /** Reads only the header. Throws DATA_CORRUPTED if it is damaged, or if bytes has another size than it states. */
@@ -102,10 +107,6 @@ public final class Segment {
     }
 
     public long getRowCount() {
-        long rowCount = 0;
-        for (SegmentHeader.BlockEntry block : header.blocks()) {
-            rowCount += block.dateRuns().getRowCount();
-        }
         return rowCount;
     }
 
@@ -118,11 +119,11 @@ public final class Segment {
     }
 
     public ColumnBatch readBlock(int blockIndex, List<String> columnNames) {
-        int rowCount = getDateRuns(blockIndex).getRowCount();
+        int blockRowCount = getDateRuns(blockIndex).getRowCount();
         return new ColumnBatch(
-                rowCount,
+                blockRowCount,
                 columnNames.stream()
-                        .map(name -> readColumn(blockIndex, name).toVector(rowCount))
+                        .map(name -> readColumn(blockIndex, name).toVector(blockRowCount))
                         .toList());
     }
 
@@ -229,6 +230,7 @@ public final class Segment {
     }
 
     private PageReader openPage(SegmentHeader.Page page) {
+        prefetchPage(page);
         return new PageReader(
                 new PageReader.Source() {
                     @Override
@@ -243,6 +245,25 @@ public final class Segment {
                 },
                 page.length(),
                 page.checksum());
+    }
+
+    /**
+     * Reads a page of a mapped file into the page cache, on its first use. A page fault would read the device's whole
+     * read-ahead window, which can hold every column of the segment.
+     */
+    private void prefetchPage(SegmentHeader.Page page) {
+        MemorySegment source = bytes;
+        if (source.isMapped() && prefetchedOffsets.add(page.offset())) {
+            try {
+                source.asSlice(getBodyOffset(source) + page.offset(), page.length()).load();
+            } catch (InternalError e) {
+                throw markCorrupt(page, e);
+            }
+        }
+    }
+
+    private long getBodyOffset(MemorySegment source) {
+        return source.byteSize() - header.bodyLength();
     }
 
     private byte[] readVersion1Page(SegmentHeader.Page page) {
@@ -260,7 +281,7 @@ public final class Segment {
             MemorySegment.copy(
                     source,
                     ValueLayout.JAVA_BYTE,
-                    source.byteSize() - header.bodyLength() + page.offset() + offset,
+                    getBodyOffset(source) + page.offset() + offset,
                     output,
                     outputOffset,
                     length);

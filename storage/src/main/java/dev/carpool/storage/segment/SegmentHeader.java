@@ -1,5 +1,6 @@
 package dev.carpool.storage.segment;
 
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.CarpoolException;
@@ -45,6 +46,10 @@ record SegmentHeader(
     /** Thousands of segments have the same columns, so they share one list, which a reader then examines once. */
     private static final Cache<List<Column>, List<Column>> COLUMN_LISTS =
             Caffeine.newBuilder().maximumSize(1024).build();
+
+    /** A large store's restart reads 100,000 types, of which a few differ. */
+    private static final LoadingCache<String, SqlType> TYPES_BY_JSON =
+            Caffeine.newBuilder().maximumSize(1024).build(json -> Json.fromText(json, SqlType.class));
 
     SegmentHeader {
         columns = COLUMN_LISTS.get(columns, list -> list);
@@ -131,7 +136,7 @@ record SegmentHeader(
         int clusterIndex = input.readShort();
         List<Column> columns = new ArrayList<>();
         for (int remaining = input.readShort(); remaining > 0; remaining--) {
-            columns.add(new Column(input.readUTF(), Json.fromText(input.readUTF(), SqlType.class)));
+            columns.add(new Column(input.readUTF(), TYPES_BY_JSON.get(input.readUTF())));
         }
         List<BlockEntry> blocks = new ArrayList<>();
         long offset = 0;
