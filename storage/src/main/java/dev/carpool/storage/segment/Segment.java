@@ -1,7 +1,5 @@
 package dev.carpool.storage.segment;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.Checksums;
 import dev.carpool.core.ErrorCode;
@@ -17,6 +15,8 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +39,9 @@ public final class Segment {
     Segment(SegmentHeader header, MemorySegment bytes) {
         this.header = header;
         this.bytes = bytes;
-        rowCount = header.blocks().stream().mapToLong(block -> block.dateRuns().getRowCount()).sum();
+        rowCount = header.blocks().stream()
+                .mapToLong(block -> block.dateRuns().getRowCount())
+                .sum();
     }
 
     /** Reads only the header. Throws DATA_CORRUPTED if it is damaged, or if bytes has another size than it states. */
@@ -255,7 +257,8 @@ public final class Segment {
         MemorySegment source = bytes;
         if (source.isMapped() && prefetchedOffsets.add(page.offset())) {
             try {
-                source.asSlice(getBodyOffset(source) + page.offset(), page.length()).load();
+                source.asSlice(getBodyOffset(source) + page.offset(), page.length())
+                        .load();
             } catch (InternalError e) {
                 throw markCorrupt(page, e);
             }
