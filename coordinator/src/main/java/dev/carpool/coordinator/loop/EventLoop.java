@@ -11,6 +11,11 @@ public interface EventLoop extends Executor {
     /** Returns the wall clock, which is used only to number versions and windows. */
     long getEpochMicros();
 
+    /** Returns the factor by which a shortage of CPU time slows the loop's process. */
+    default int getSlowdownFactor() {
+        return 1;
+    }
+
     Timer schedule(Duration delay, Runnable task);
 
     /** A scheduled task. */

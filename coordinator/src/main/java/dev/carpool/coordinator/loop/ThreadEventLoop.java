@@ -1,5 +1,6 @@
 package dev.carpool.coordinator.loop;
 
+import dev.carpool.core.CpuStarvation;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -25,6 +26,11 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
     @Override
     public long getNanos() {
         return System.nanoTime();
+    }
+
+    @Override
+    public int getSlowdownFactor() {
+        return CpuStarvation.getFactor();
     }
 
     @Override

@@ -322,7 +322,9 @@ final class QueryBatcher {
             long now = loop.getNanos();
             // The rest of a burst may still be in warm windows, which is no pause in its arrivals.
             boolean isArriving = loads.isBurst(runnableCount) && hasTentativeAttempts.getAsBoolean();
-            return Math.min((isArriving ? now : lastArrivalNanos) + gapNanos - now, firstArrivalNanos + maxNanos - now);
+            // A burst arrives as slowly as this node runs, and each further window repeats scans at every site.
+            int slowdown = isBurst ? loop.getSlowdownFactor() : 1;
+            return Math.min((isArriving ? now : lastArrivalNanos) + slowdown * gapNanos - now, firstArrivalNanos + slowdown * maxNanos - now);
         }
 
         private void setTimer() {
