@@ -12,6 +12,7 @@ import shutil
 import subprocess
 import sys
 import time
+from collections import Counter
 
 from local_cluster import Json, LocalCluster, add_cluster_arguments, print_figures
 
@@ -34,6 +35,16 @@ def count_events(cluster: LocalCluster) -> dict[str, int]:
     counts = {name: len(re.findall(pattern, text)) for name, pattern in EVENT_PATTERNS.items()}
     for name in ("reruns", "failed_attempts"):
         counts[name] = round(sum(cluster.read_metric(node, f"carpool_scheduler_{name}") for node in cluster.get_names("coordinator")))
+    return counts
+
+
+def count_failure_codes(cluster: LocalCluster) -> dict[str, int]:
+    """Returns the failed attempts since the cluster's start, by their error code."""
+    counts: Counter[str] = Counter()
+    for node in cluster.get_names("coordinator"):
+        for sample, value in cluster.read_metrics(node).items():
+            if sample.startswith("carpool_scheduler_failed_attempts"):
+                counts[sample.split('code="')[1].split('"')[0]] += round(value)
     return counts
 
 
@@ -65,6 +76,7 @@ def run_burst(cluster: LocalCluster, arguments: argparse.Namespace, name: str, c
             "decile_seconds": [round(times[(len(times) - 1) * index // 10]) for index in range(11)],
             "cpu_s": {role: round(sum(cpu_s[node] for node in cluster.get_names(role))) for role in ("coordinator", "hub", "site")},
             **events,
+            "failure_codes": count_failure_codes(cluster),
         }
     print_figures(name, cpus=cpus, **figures)
     cluster.require(report["answer_count"] == report["query_count"], f"{name}: every query is answered")

@@ -1,5 +1,8 @@
 package dev.carpool.core.fairness;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,7 +18,13 @@ public final class FairExecutor implements AutoCloseable {
     private final FairQueue<Task<?>> queue = new FairQueue<>(System::nanoTime);
     private final int workerCount;
 
-    private record Task<T>(WorkOwner owner, Supplier<T> work, CompletableFuture<T> result) {
+    /** The tasks that have yet to enter the queue. Virtual threads that block on a monitor resume singly, and out of the queue's order. */
+    private final Queue<Task<?>> inbox = new ConcurrentLinkedQueue<>();
+
+    /** Whether a submitter is about to empty the inbox, so that the others need not take the monitor. */
+    private final AtomicBoolean isInboxClaimed = new AtomicBoolean();
+
+    private record Task<T>(WorkOwner owner, TaskClass taskClass, long rank, Supplier<T> work, CompletableFuture<T> result) {
         void run() {
             try {
                 result.complete(owner.callMeasured(work));
@@ -36,14 +45,19 @@ public final class FairExecutor implements AutoCloseable {
         return submit(owner, TaskClass.INTERACTIVE, 0, work);
     }
 
-    public synchronized <T> CompletableFuture<T> submit(
+    public <T> CompletableFuture<T> submit(
             WorkOwner owner, TaskClass taskClass, long rank, Supplier<T> work) {
         if (threads.isShutdown()) {
             throw new RejectedExecutionException("The executor is closed");
         }
-        Task<T> task = new Task<>(owner, work, new CompletableFuture<>());
-        queue.add(owner.share(), taskClass, rank, task);
-        startThreads();
+        Task<T> task = new Task<>(owner, taskClass, rank, work, new CompletableFuture<>());
+        inbox.add(task);
+        if (isInboxClaimed.compareAndSet(false, true)) {
+            synchronized (this) {
+                isInboxClaimed.set(false);
+                startThreads();
+            }
+        }
         return task.result;
     }
 
@@ -100,6 +114,13 @@ public final class FairExecutor implements AutoCloseable {
     }
 
     private FairQueue<Task<?>>.@Nullable Entry startTask() {
+        for (Task<?> task; (task = inbox.poll()) != null; ) {
+            if (threads.isShutdown()) {
+                task.result.cancel(false);
+            } else {
+                queue.add(task.owner.share(), task.taskClass, task.rank, task);
+            }
+        }
         FairQueue<Task<?>>.Entry entry = queue.findStartable(workerCount, (_, _) -> true);
         if (entry != null) {
             queue.start(entry);

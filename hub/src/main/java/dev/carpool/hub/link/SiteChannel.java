@@ -28,7 +28,7 @@ final class SiteChannel {
     private final MemoryPool memory;
     private final TimeoutClock clock;
     private final Set<PendingRequest> unsentRequests = new LinkedHashSet<>();
-    private @Nullable SiteSession session;
+    private volatile @Nullable SiteSession session;
     private long disconnectedAtNanos;
     private boolean isFlushScheduled;
 
@@ -39,14 +39,19 @@ final class SiteChannel {
         disconnectedAtNanos = clock.getNanos();
     }
 
-    /** Returns whether the site has a connection, and responds on it. */
-    synchronized boolean isConnected() {
-        return session != null && !session.isUnresponsive();
+    /**
+     * Returns whether the site has a connection, and responds on it. Every read and heartbeat calls it, so it takes no lock: the
+     * virtual threads that block on one resume singly, each behind all the runnable work of a burst.
+     */
+    boolean isConnected() {
+        SiteSession current = session;
+        return current != null && !current.isUnresponsive();
     }
 
     /** Returns whether the site has sent nothing for some seconds, and has not yet answered a probe. */
-    synchronized boolean isSilent() {
-        return session != null && session.isProbing();
+    boolean isSilent() {
+        SiteSession current = session;
+        return current != null && current.isProbing();
     }
 
     /** Cancelling the returned future withdraws the request. */

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The state of one connection to a site: request ids, intern tables, and the credit of its downloads. Methods are
- * called with the channel's lock held, and callbacks acquire it.
+ * called with the channel's lock held, and callbacks acquire it. The state of the probe is read and ended without it.
  */
 final class SiteSession {
     /** The credit of each priority: twice the bandwidth-delay product of 200 Mbit/s and 80 ms. */
@@ -55,8 +55,8 @@ final class SiteSession {
     private SiteRequest.SetShare share = SiteRequest.SetShare.INITIAL;
     private long nextRequestId;
     private long nextSequenceNumber;
-    private long silentSinceNanos;
-    private boolean isProbing;
+    private volatile long silentSinceNanos;
+    private volatile boolean isProbing;
 
     SiteSession(
             Object lock,
@@ -168,19 +168,15 @@ final class SiteSession {
                 || clock.getNanos() - silentSinceNanos < SILENCE_BEFORE_PROBE.toNanos()) {
             return;
         }
-        isProbing = true;
         silentSinceNanos = clock.getNanos();
+        isProbing = true;
         var _ = connection
                 .call(LinkProtocol.PROBE, Empty.INSTANCE, CALL_TIMEOUT)
-                .whenCompleteAsync(
-                        (_, error) -> {
-                            closeOnError(error);
-                            synchronized (lock) {
-                                isProbing = false;
-                                silentSinceNanos = clock.getNanos();
-                            }
-                        },
-                        Thread::startVirtualThread);
+                .whenComplete((_, error) -> {
+ closeOnError(error);
+ silentSinceNanos = clock.getNanos();
+ isProbing = false;
+});
     }
 
     /**
