@@ -57,6 +57,7 @@ final class SiteSession {
     private long nextSequenceNumber;
     private volatile long silentSinceNanos;
     private volatile boolean isProbing;
+    private volatile long lastReceivedByteCount;
 
     SiteSession(
             Object lock,
@@ -163,6 +164,12 @@ final class SiteSession {
 
     /** Makes a call if replies are overdue, since the transport checks liveness closely only during calls. */
     void probeIfSilent() {
+        long receivedByteCount = connection.getReceivedByteCount();
+        if (isProbing && receivedByteCount != lastReceivedByteCount) {
+            // The site is alive, and the probe or its reply waits behind other work. It gets the whole timeout again.
+            silentSinceNanos = clock.getNanos() + SILENCE_BEFORE_PROBE.toNanos();
+        }
+        lastReceivedByteCount = receivedByteCount;
         if (isProbing
                 || sentRequests.isEmpty()
                 || clock.getNanos() - silentSinceNanos < SILENCE_BEFORE_PROBE.toNanos()) {
@@ -180,11 +187,12 @@ final class SiteSession {
     }
 
     /**
-     * Returns whether a probe is overdue and nothing else has arrived. The transport waits much longer before it closes
+     * Returns whether a probe is overdue and no byte has arrived. The transport waits much longer before it closes
      * the connection, since a congested link may recover.
      */
     boolean isUnresponsive() {
         return isProbing
+                && connection.getReceivedByteCount() == lastReceivedByteCount
                 && clock.getNanos() - silentSinceNanos >= PROBE_REPLY_TIMEOUT.toNanos() * connection.getTimeoutFactor();
     }
 
