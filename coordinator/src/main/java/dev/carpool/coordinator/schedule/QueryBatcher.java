@@ -324,7 +324,9 @@ final class QueryBatcher {
             boolean isArriving = loads.isBurst(runnableCount) && hasTentativeAttempts.getAsBoolean();
             // A burst arrives as slowly as this node runs, and each further window repeats scans at every site.
             int slowdown = isBurst ? loop.getSlowdownFactor() : 1;
-            return Math.min((isArriving ? now : lastArrivalNanos) + slowdown * gapNanos - now, firstArrivalNanos + slowdown * maxNanos - now);
+            return Math.min(
+                    (isArriving ? now : lastArrivalNanos) + slowdown * gapNanos - now,
+                    firstArrivalNanos + slowdown * maxNanos - now);
         }
 
         private void setTimer() {

@@ -1,14 +1,14 @@
 package dev.carpool.core.fairness;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +24,8 @@ public final class FairExecutor implements AutoCloseable {
     /** Whether a submitter is about to empty the inbox, so that the others need not take the monitor. */
     private final AtomicBoolean isInboxClaimed = new AtomicBoolean();
 
-    private record Task<T>(WorkOwner owner, TaskClass taskClass, long rank, Supplier<T> work, CompletableFuture<T> result) {
+    private record Task<T>(
+            WorkOwner owner, TaskClass taskClass, long rank, Supplier<T> work, CompletableFuture<T> result) {
         void run() {
             try {
                 result.complete(owner.callMeasured(work));
@@ -45,8 +46,7 @@ public final class FairExecutor implements AutoCloseable {
         return submit(owner, TaskClass.INTERACTIVE, 0, work);
     }
 
-    public <T> CompletableFuture<T> submit(
-            WorkOwner owner, TaskClass taskClass, long rank, Supplier<T> work) {
+    public <T> CompletableFuture<T> submit(WorkOwner owner, TaskClass taskClass, long rank, Supplier<T> work) {
         if (threads.isShutdown()) {
             throw new RejectedExecutionException("The executor is closed");
         }

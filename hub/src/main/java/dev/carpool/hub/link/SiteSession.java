@@ -180,10 +180,10 @@ final class SiteSession {
         var _ = connection
                 .call(LinkProtocol.PROBE, Empty.INSTANCE, CALL_TIMEOUT)
                 .whenComplete((_, error) -> {
- closeOnError(error);
- silentSinceNanos = clock.getNanos();
- isProbing = false;
-});
+                    closeOnError(error);
+                    silentSinceNanos = clock.getNanos();
+                    isProbing = false;
+                });
     }
 
     /**

@@ -221,6 +221,20 @@ final class RpcTest {
     }
 
     @Test
+    void smallBulkMessageOvertakesALargeOneOnTheBackbone() throws InterruptedException {
+        serverHandlers.register(UPLOAD, (_, _) -> Empty.INSTANCE);
+        RpcClient client = startClient("hub-1", createOptions("hub-2"));
+        proxy.maxClientBytes = 12_000_000;
+        proxy.clientBytesPerMs = 10_000;
+        CompletableFuture<Empty> large = client.call(UPLOAD, generateBytes(20_000_000), TIMEOUT);
+        waitUntil(() -> proxy.clientBytes.get() > 100_000);
+
+        assertThat(client.call(UPLOAD, generateBytes(1000), TIMEOUT)).succeedsWithin(TIMEOUT);
+        assertThat(large.cancel(false)).isTrue();
+        proxy.maxClientBytes = Long.MAX_VALUE;
+    }
+
+    @Test
     void countersEqualProxyBytes() throws InterruptedException {
         AtomicLong tagged = new AtomicLong();
         AtomicLong untagged = new AtomicLong();
