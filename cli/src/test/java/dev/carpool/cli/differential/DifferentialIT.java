@@ -211,7 +211,7 @@ class DifferentialIT {
                         "retention.materialization",
                         retained == Retained.COLUMNS ? "always" : "never",
                         "hub.aggregate_repeat_count",
-                        "100000"))) {
+                        "2000000"))) {
             runRounds(cluster, grammar, fixedQueries, () -> grammar.generateSql("query"), ROUND_COUNT);
             finalRounds.accept(cluster);
             assertThat(cluster.readUsedPaths())

@@ -22,6 +22,9 @@ public final class ObservedRead {
 
     private static final double MAX_ROW_COST = 4;
 
+    /** The CPU time of a smaller read is mostly its fixed cost. */
+    private static final long MIN_MEASURED_ROWS = 300_000;
+
     final Inputs inputs;
 
     /** The cost of one row, relative to that of a plain sum. */
@@ -71,8 +74,11 @@ public final class ObservedRead {
 
     /** Returns this read with the cost of a row that follows from its CPU time, in which it has read rowCount rows. */
     public ObservedRead withMeasuredCost(long cpuNanos, long rowCount) {
-        double measuredRowCost =
-                (double) (cpuNanos - FIXED_NANOS) / NANOS_PER_COST_UNIT / (double) Math.max(1, rowCount);
+        if (rowCount < MIN_MEASURED_ROWS) {
+ return this;
+ }
+ double measuredRowCost =
+                (double) (cpuNanos - FIXED_NANOS) / NANOS_PER_COST_UNIT / (double) rowCount;
         return withRowCost(Math.clamp(measuredRowCost, MIN_ROW_COST, MAX_ROW_COST));
     }
 

@@ -67,7 +67,7 @@ class GroupedValueScanTest {
                 new MemoryPool(256 << 20),
                 Settings.EMPTY,
                 TaskSizes.DEFAULT,
-                new SelectionLimits(0, Long.MAX_VALUE, Long.MAX_VALUE, 600, 1_000_000, false));
+                new SelectionLimits(0, Long.MAX_VALUE, Long.MAX_VALUE, 600, 2_000_000, false));
         TestingReplicas replicas = new TestingReplicas(reads.sites);
         for (int round = 0; round < 5; round++) {
             for (String groups : List.of("", "category,", "region, channel,", "date_trunc('month', day),")) {

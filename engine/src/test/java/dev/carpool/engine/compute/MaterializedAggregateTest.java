@@ -319,7 +319,7 @@ class MaterializedAggregateTest {
                 new MemoryPool(poolBytes),
                 Settings.EMPTY,
                 sizes,
-                new SelectionLimits(0, minResultRows, NEVER, 600, 1_000_000, false));
+                new SelectionLimits(0, minResultRows, NEVER, 600, 2_000_000, false));
     }
 
     /** A read by day needs an aggregate by day, which serves all others. */

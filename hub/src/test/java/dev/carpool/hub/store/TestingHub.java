@@ -69,7 +69,7 @@ final class TestingHub implements AutoCloseable {
             database,
             workers,
             new MemoryPool(256 << 20),
-            new Settings(Map.of("hub.aggregate_repeat_count", "100000")));
+            new Settings(Map.of("hub.aggregate_repeat_count", "2000000")));
 
     TestingHub(TestingSources sources, StoreSettings settings, Path directory) {
         this(sources, settings, directory, TestingDefinitions.CATALOG);
