@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -46,6 +47,9 @@ public final class ShardRows {
     private static final int MAX_SEPARATE_KEY_COUNT = 4;
 
     private static final int SHARE_SAMPLE_BLOCK_COUNT = 4;
+
+    /** A date is full if it has this share of the rows of the largest date of its block. */
+    private static final double FULL_DATE_SHARE = 0.75;
 
     final TableSchema table;
     final List<SiteSnapshot> sites;
@@ -137,7 +141,7 @@ public final class ShardRows {
         return getRowCounts().countsByDate().getOrDefault(date, 0L);
     }
 
-    /** Returns an estimator that samples the latest dates with some columns. */
+    /** Returns an estimator that samples the latest full dates with some columns. */
     public GroupEstimator createEstimator(Set<String> columnNames) {
         List<StoredBlock> candidates = getBlocks().stream()
                 .filter(stored ->
@@ -153,8 +157,7 @@ public final class ShardRows {
                                 stored.isChanges() ? 0 : stored.columns().size())
                         .thenComparingInt(stored -> stored.block().getDateRuns().getDate(0)))
                 .orElseThrow();
-        DateRuns runs = chosen.block().getDateRuns();
-        int endDate = runs.getDate(runs.getRunCount() - 1) + 1;
+        int endDate = findLastFullDate(chosen.block().getDateRuns()) + 1;
         return new GroupEstimator(
                 chosen.columns(),
                 grain -> sampleRows(
@@ -287,6 +290,17 @@ public final class ShardRows {
                         : stored.block().findRows(cluster.name(), siteValues);
             });
         });
+    }
+
+    /** The current date has only its first hours, whose few rows say little about the groups of a whole day. */
+    private static int findLastFullDate(DateRuns runs) {
+        IntUnaryOperator countRows = run -> runs.getStart(run + 1) - runs.getStart(run);
+        int maxRowCount =
+                IntStream.range(0, runs.getRunCount()).map(countRows).max().orElseThrow();
+        return runs.getDate(IntStream.range(0, runs.getRunCount())
+                .filter(run -> countRows.applyAsInt(run) >= FULL_DATE_SHARE * maxRowCount)
+                .max()
+                .orElseThrow());
     }
 
     /** Returns evenly spaced rows on some dates. */

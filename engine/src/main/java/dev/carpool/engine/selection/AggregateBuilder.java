@@ -35,6 +35,9 @@ import org.slf4j.LoggerFactory;
 public record AggregateBuilder(WorkerPool workers, TaskSizes sizes, SelectionLimits limits, long maxAggregationBytes) {
     private static final Logger LOG = LoggerFactory.getLogger(AggregateBuilder.class);
 
+    /** A smaller partition is kept, however few rows of the table it stands for. */
+    private static final int MIN_OVERSIZED_ROWS = 10_000;
+
     /** Creates an aggregate without rows. */
     MaterializedAggregate createAggregate(ScanSource.StoredRows table, ShardRows shard, Demand.Candidate candidate) {
         Shape shape = candidate.shape();
@@ -153,7 +156,7 @@ public record AggregateBuilder(WorkerPool workers, TaskSizes sizes, SelectionLim
                         shard.readRows(Objects.requireNonNull(inputs.snapshots().get(siteId)), IntRanges.ALL));
         List<Revision.Piece> pieces = new ArrayList<>();
         // A sample can underestimate the groups severalfold.
-        long maxRowCount = limits.partitionRows()
+        long maxRowCount = MIN_OVERSIZED_ROWS
                 + (long) (2
                         * CandidateSearch.MAX_ROWS_PER_SOURCE_ROW
                         * (double) dates.stream().mapToLong(shard::countRows).sum());

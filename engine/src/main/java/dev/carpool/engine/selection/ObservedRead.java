@@ -75,10 +75,9 @@ public final class ObservedRead {
     /** Returns this read with the cost of a row that follows from its CPU time, in which it has read rowCount rows. */
     public ObservedRead withMeasuredCost(long cpuNanos, long rowCount) {
         if (rowCount < MIN_MEASURED_ROWS) {
- return this;
- }
- double measuredRowCost =
-                (double) (cpuNanos - FIXED_NANOS) / NANOS_PER_COST_UNIT / (double) rowCount;
+            return this;
+        }
+        double measuredRowCost = (double) (cpuNanos - FIXED_NANOS) / NANOS_PER_COST_UNIT / (double) rowCount;
         return withRowCost(Math.clamp(measuredRowCost, MIN_ROW_COST, MAX_ROW_COST));
     }
 

@@ -1,19 +1,25 @@
 package dev.carpool.engine.compute;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.config.Settings;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.engine.aggregate.GroupEstimator;
 import dev.carpool.engine.aggregate.Inputs;
 import dev.carpool.engine.aggregate.Periods;
 import dev.carpool.engine.aggregate.ReadPlan;
+import dev.carpool.engine.aggregate.ShardRows;
 import dev.carpool.engine.compute.FragmentEvaluator.Request;
 import dev.carpool.engine.compute.FragmentEvaluator.RowInput;
 import dev.carpool.engine.compute.TestingReads.Read;
 import dev.carpool.engine.memory.MemoryPool;
+import dev.carpool.engine.scan.ComputeCaches;
 import dev.carpool.engine.scan.ComputeContext;
 import dev.carpool.engine.scan.ScanSource;
 import dev.carpool.engine.scan.Shape;
@@ -276,6 +282,30 @@ class MaterializedAggregateTest {
 
         reads.assertMatchesSql(read, replicas.getSnapshot(replicas.getVersion()), chunks);
         assertThat(reads.countScannedRows("summary")).isGreaterThan(summaryCount);
+    }
+
+    /** The sampled block ends with dates of few rows, as one does early in a day. */
+    @Test
+    void sizeEstimateSamplesAFullDate() {
+        var table = new ScanSource.StoredRows(
+                new ComputeContext(
+                        reads.sites.catalog,
+                        reads.evaluator.getAggregator(),
+                        new ComputeCaches(new MemoryPool(64 << 20), true),
+                        null),
+                new Source.Table("sales"));
+        ShardRows shard =
+                new Inputs(table, reads.sites.database, replicas.getVersion(), Map.of(), replicas).openSites(ALL_SITES);
+        long productCount = reads.sites.database.queryLong("SELECT count(DISTINCT product) FROM sales");
+
+        double groupsPerRow = shard.createEstimator(Set.of("product"))
+                .estimateGroupsPerRow(
+                        table,
+                        Set.of(new Column("product", SqlType.INTEGER)),
+                        new GroupEstimator.Grain(true, Periods.DAY),
+                        2000);
+
+        assertThat(2000 * groupsPerRow).isCloseTo((double) productCount, withinPercentage(25));
     }
 
     @Test
