@@ -41,6 +41,11 @@ final class QueryBatcher {
 
     private static final double MIN_WAIT_FACTOR = 0.1;
 
+    /** While this many of a user's queries await transfers, its next ones gather for a multiple of the longest duration. */
+    private static final int MIN_BUSY_QUERY_COUNT = 200;
+
+    private static final int BUSY_WINDOW_FACTOR = 3;
+
     /** Warm windows of one queue are this far apart for each runnable query, so that a burst reaches the hubs in batches. */
     private static final Duration WARM_INTERVAL_PER_QUERY = Duration.ofNanos(20_000);
 
@@ -310,8 +315,11 @@ final class QueryBatcher {
                     : 1;
             long maxGapNanos =
                     Math.max(MAX_GAP.toNanos(), options.minWindowGap().toNanos());
+            int extension = isBurst && options.sharing() != SharingMode.NONE && areSitesBusy() ? BUSY_WINDOW_FACTOR : 1;
             long maxNanos = Math.min(
-                    (long) (factor * (double) options.maxWindowDuration().toNanos()),
+                    (long) (factor
+                            * extension
+                            * (double) options.maxWindowDuration().toNanos()),
                     isShortened ? maxGapNanos : Long.MAX_VALUE);
             // A burst can arrive too slowly to fill a window from empty, so its running queries count too.
             int runnableCount = queriesByUser.keySet().stream()
@@ -327,6 +335,12 @@ final class QueryBatcher {
             return Math.min(
                     (isArriving ? now : lastArrivalNanos) + slowdown * gapNanos - now,
                     firstArrivalNanos + slowdown * maxNanos - now);
+        }
+
+        /** Returns whether each user's earlier windows have given the sites work for longer than this window can gather. */
+        private boolean areSitesBusy() {
+            return queriesByUser.keySet().stream()
+                    .allMatch(userName -> transferShare * countStartedQueries(userName) >= MIN_BUSY_QUERY_COUNT);
         }
 
         private void setTimer() {

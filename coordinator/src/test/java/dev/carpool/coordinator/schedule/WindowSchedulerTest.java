@@ -365,6 +365,22 @@ class WindowSchedulerTest {
     }
 
     @Test
+    void gathersTheRestOfABurstWhileTheSitesComputeItsFirstWindow() {
+        simulation.runFor(SECOND);
+        simulation.hubs.transferTime = Duration.ofSeconds(20);
+        for (int index = 0; index < 1700; index++) {
+            simulation.submit("SELECT " + index, Sites.ALL);
+            simulation.runFor(Duration.ofMillis(2));
+        }
+        simulation.runFor(SECOND);
+
+        assertThat(simulation.scheduler.getWindows(0))
+                .extracting(PlacedWindow.Summary::queryCount)
+                .filteredOn(count -> count > 100)
+                .hasSize(2);
+    }
+
+    @Test
     void gathersABurstThatArrivesInBatchesIntoOneWindow() {
         for (int batch = 0; batch < 20; batch++) {
             for (int index = 0; index < 50; index++) {
