@@ -3,6 +3,8 @@ package dev.carpool.hub.store;
 import static dev.carpool.hub.store.TestingHub.SITES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.carpool.engine.compute.WorkerPool;
+import java.util.function.Supplier;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Slice;
@@ -75,6 +77,7 @@ class HedgedReadTest {
                 primary.verifyAggregateRows(read, slice, version);
             }
         }
+        assertThat(primary.standbys.calls).filteredOn(call -> call.resultNow().status() == Status.EVALUATED).hasSize(2 * versions.length);
         assertThat(standby.gateway.byteCount).hasValue(0);
     }
 
@@ -135,8 +138,7 @@ class HedgedReadTest {
     }
 
     private CompletableFuture<FragmentAggregateRows> startRead(Slice slice, long version) {
-        return new WorkOwner(USER)
-                .call(() -> primary.acquire(slice, List.of(slice), version).read(new FragmentPlan(slice, 0)));
+        return callAsUser(() -> primary.acquire(slice, List.of(slice), version).read(new FragmentPlan(slice, 0)));
     }
 
     private Status hedgeOnce() {
@@ -158,10 +160,15 @@ class HedgedReadTest {
         }
     }
 
+    /** Interactive tasks are all in the first class, so no read overtakes the blocking ones. */
+    private static <T> T callAsUser(Supplier<T> body) {
+        return new WorkOwner(USER).call(() -> WorkerPool.callWithPriority(new WorkerPool.Priority(true, System.nanoTime(), 0), body));
+    }
+
     /** Submits more tasks than the pool has threads for one user. */
     private static void blockWorkers(TestingHub hub, CompletableFuture<Boolean> gate) {
         for (int index = 0; index < 4 * hub.services.workers().getWorkerCount(); index++) {
-            var _ = new WorkOwner(USER).call(() -> hub.services.workers().submit(0, gate::join));
+            var _ = callAsUser(() -> hub.services.workers().submit(0, gate::join));
         }
     }
 }
