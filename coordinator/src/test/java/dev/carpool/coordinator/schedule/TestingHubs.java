@@ -72,7 +72,7 @@ final class TestingHubs implements HubCaller {
     /** The residual that ends the process of its merge hub, which restarts 2 s later. */
     static final String FATAL_SQL = "SELECT fatal()";
 
-    /** The residual of a query whose fragments end the process of every hub. */
+    /** The residual of a query whose fragments end the process of each hub that evaluates one. */
     static final String FATAL_SCAN_SQL = "SELECT fatal_scan()";
 
     /** The residual that fails likewise if a key query has restricted its fragment. */
@@ -679,9 +679,15 @@ final class TestingHubs implements HubCaller {
         }
         try {
             HubWindow window = getWindow(hubs.get(name), request.term(), request.windowId());
-            if (request.residualSql().equals(FATAL_SQL) || request.residualSql().equals(FATAL_SCAN_SQL)) {
+            List<PartialResult> parts = window.hasFragments(request)
+                    ? request.inputs().stream()
+                            .flatMap(input -> window.getParts(input).stream())
+                            .toList()
+                    : List.of();
+            List<String> sources = parts.stream().map(PartialResult::hub).toList();
+            if (request.residualSql().equals(FATAL_SQL) || (request.residualSql().equals(FATAL_SCAN_SQL) && !sources.isEmpty())) {
                 fatalCrashCount++;
-                for (String ended : request.residualSql().equals(FATAL_SQL) ? Set.of(name) : hubs.keySet()) {
+                for (String ended : request.residualSql().equals(FATAL_SQL) ? Set.of(name) : new TreeSet<>(sources)) {
                     fatallyEndedHubs.add(ended);
                     crashHub(ended);
                     hubs.get(ended).previousExit = fatalExitCause;
@@ -697,12 +703,6 @@ final class TestingHubs implements HubCaller {
                                             && !hubs.get(hub).isDiskStalled)
                                     .limit(1))
                     .toList();
-            List<PartialResult> parts = window.hasFragments(request)
-                    ? request.inputs().stream()
-                            .flatMap(input -> window.getParts(input).stream())
-                            .toList()
-                    : List.of();
-            List<String> sources = parts.stream().map(PartialResult::hub).toList();
             boolean isPaused = Stream.concat(
                                     sources.stream(),
                                     holders.size() == 1 ? request.replicaHubs().stream() : Stream.empty())
