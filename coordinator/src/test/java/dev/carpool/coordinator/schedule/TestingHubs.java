@@ -685,7 +685,8 @@ final class TestingHubs implements HubCaller {
                             .toList()
                     : List.of();
             List<String> sources = parts.stream().map(PartialResult::hub).toList();
-            if (request.residualSql().equals(FATAL_SQL) || (request.residualSql().equals(FATAL_SCAN_SQL) && !sources.isEmpty())) {
+            if (request.residualSql().equals(FATAL_SQL)
+                    || (request.residualSql().equals(FATAL_SCAN_SQL) && !sources.isEmpty())) {
                 fatalCrashCount++;
                 for (String ended : request.residualSql().equals(FATAL_SQL) ? Set.of(name) : new TreeSet<>(sources)) {
                     fatallyEndedHubs.add(ended);

@@ -6,6 +6,7 @@ import dev.carpool.core.fairness.WorkOwner;
 import dev.carpool.engine.compute.WorkerPool;
 import dev.carpool.hub.standby.EvaluateFragment.Reply;
 import dev.carpool.hub.standby.EvaluateFragment.Status;
+import dev.carpool.transport.codec.ChunkCodec;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import java.util.Comparator;
@@ -101,7 +102,7 @@ public final class ReadHedger {
         try {
             List<byte[]> chunks = WorkerPool.await(pending.chunks.completeAsync(
                     () -> evaluator.evaluateRead(read, pending.chunks::isDone), Thread::startVirtualThread));
-            mirror.recordRead(read, pending.getCpuNanos());
+            mirror.recordRead(read, pending.getCpuNanos(), ChunkCodec.getByteCount(chunks));
             return chunks;
         } finally {
             unsentReads.remove(pending);

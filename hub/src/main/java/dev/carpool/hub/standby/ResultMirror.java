@@ -27,6 +27,9 @@ public final class ResultMirror {
     /** A read is repeated at most this often. That keeps the standby's result within reach of its change logs. */
     static final Duration REPEAT_INTERVAL = Duration.ofMinutes(10);
 
+    /** The standby's caches give up a megabyte only for a second of CPU time. */
+    private static final int MIN_CPU_NANOS_PER_BYTE = 1000;
+
     private static final int MIN_SAVING_FACTOR = 4;
     private static final int MAX_TRACKED_COUNT = 50_000;
     private static final int MAX_QUEUED_COUNT = 4000;
@@ -50,7 +53,7 @@ public final class ResultMirror {
         this.nanoClock = nanoClock;
     }
 
-    void recordRead(ColumnRead read, long cpuNanos) {
+    void recordRead(ColumnRead read, long cpuNanos, long resultBytes) {
         latestVersion.accumulateAndGet(read.version(), Math::max);
         long nowNanos = nanoClock.getAsLong();
         histories.asMap().compute(Objects.hash(read.slice(), read.use()), (_, history) -> {
@@ -58,6 +61,7 @@ public final class ResultMirror {
                 return cpuNanos < MIN_CPU_TIME.toNanos() ? null : new History(cpuNanos, nowNanos);
             }
             boolean isQueued = MIN_SAVING_FACTOR * cpuNanos < history.maxCpuNanos()
+                    && resultBytes <= history.maxCpuNanos() / MIN_CPU_NANOS_PER_BYTE
                     && nowNanos - history.dueAtNanos() >= 0
                     && queue.offer(read.createRequest(Share.BACKGROUND, false));
             return new History(

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 class ResultMirrorTest implements Standbys {
     private final List<EvaluateFragment> requests = new ArrayList<>();
     private long nanos;
+    private long resultBytes = 100_000;
     private final ResultMirror mirror = new ResultMirror(this, () -> nanos);
     private Status status = Status.EVALUATED;
 
@@ -44,6 +45,8 @@ class ResultMirrorTest implements Standbys {
         recordReads("single", 2, 100);
         recordReads("cheap", 3, 10, 1);
         recordReads("expensive", 4, 100, 90);
+        resultBytes++;
+        recordReads("large", 4, 100, 2);
         mirror.repeatReads(() -> true);
 
         assertThat(requests).singleElement().satisfies(request -> {
@@ -83,7 +86,8 @@ class ResultMirrorTest implements Standbys {
         for (long cpuMs : cpuTimesMs) {
             mirror.recordRead(
                     new ColumnRead(createSlice(table), FragmentUse.ALL_ROWS, version, List.of()),
-                    Duration.ofMillis(cpuMs).toNanos());
+                    Duration.ofMillis(cpuMs).toNanos(),
+                    resultBytes);
         }
     }
 

@@ -3,14 +3,13 @@ package dev.carpool.hub.store;
 import static dev.carpool.hub.store.TestingHub.SITES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.carpool.engine.compute.WorkerPool;
-import java.util.function.Supplier;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.fairness.Share;
 import dev.carpool.core.fairness.WorkOwner;
 import dev.carpool.core.query.WindowPlan.FragmentPlan;
+import dev.carpool.engine.compute.WorkerPool;
 import dev.carpool.hub.aggregate.ShardReader.FragmentAggregateRows;
 import dev.carpool.hub.standby.EvaluateFragment.Status;
 import dev.carpool.hub.standby.ReadHedger;
@@ -21,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -77,7 +77,9 @@ class HedgedReadTest {
                 primary.verifyAggregateRows(read, slice, version);
             }
         }
-        assertThat(primary.standbys.calls).filteredOn(call -> call.resultNow().status() == Status.EVALUATED).hasSize(2 * versions.length);
+        assertThat(primary.standbys.calls)
+                .filteredOn(call -> call.resultNow().status() == Status.EVALUATED)
+                .hasSize(2 * versions.length);
         assertThat(standby.gateway.byteCount).hasValue(0);
     }
 
@@ -162,7 +164,8 @@ class HedgedReadTest {
 
     /** Interactive tasks are all in the first class, so no read overtakes the blocking ones. */
     private static <T> T callAsUser(Supplier<T> body) {
-        return new WorkOwner(USER).call(() -> WorkerPool.callWithPriority(new WorkerPool.Priority(true, System.nanoTime(), 0), body));
+        return new WorkOwner(USER)
+                .call(() -> WorkerPool.callWithPriority(new WorkerPool.Priority(true, System.nanoTime(), 0), body));
     }
 
     /** Submits more tasks than the pool has threads for one user. */
