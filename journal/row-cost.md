@@ -36,12 +36,12 @@ percentiles and subqueries of two bursts and a quarter of an hour, on 346 millio
 | `greatest`, `least`, `abs`, rounding, division by a constant, and a `CASE` of labels, over several columns | Of 53 varied queries, 16 had a fragment that the engine refused, and 5 have. Not timed. | |
 | Grouping site by site in Java when the shard's groups exceed the pool | Not measured; see below | |
 
-None changes the bytes on a link or on disk.
+A column whose single rows are read often is now decoded while the cache has room, which was not measured by itself. No change affects the bytes on a link or on disk.
 
 ## Roofline
 
 One core reads about 10 GB/s, so a key and three sums of 2 bytes each take 0.8 ns a row. A loop that looks up the group and adds, written for that one query, took 2.8 to 3.5 ns on this machine,
-where two threads share a core. The engine takes 3.7 ns on average over a burst's large fragments. So it is within a third of scalar code, and 4.6 times the memory's limit.
+where two threads share a core. The engine takes 3 to 5 ns for such a query, and a new burst averages 3.0 ns a row, down from 3.7. So it is within half of scalar code, and about four times the memory's limit.
 The rest is the instructions of the scattered additions, for which there is no vector instruction.
 
 ## What failed, or was not built
@@ -54,6 +54,8 @@ The rest is the instructions of the scattered additions, for which there is no v
 | Sharing a filter's rows among a burst's fragments | Only 13% to 22% of the rows that a burst tested by their code had been tested for the same codes in the last 3 s. That is 1.5% of a burst. |
 | Two sums in one word | 3.2 ns a row against 3.4 for separate ones |
 | Vectors of 2,048 rows | No faster than 512 |
+| Less inlining, as on hubs of few cores | Half the JIT compiler's time, 13 s instead of 27, but warm scans took 9% longer. |
+| Not inlining the kernels into their callers | The same time for the JIT compiler, and 4% more in all |
 | Scanning the mapped pages in place | Not built. Decoding an amount takes 4.6 ns a row, which each scan would then pay. |
 
 ## Wrong guesses

@@ -15,6 +15,8 @@ nanoseconds a value.
 Decoding and dictionary coding are 19% of the samples of a burst on empty caches. The decoded columns of 347 million sales
 rows and the smaller tables took 5.2 GB of heap.
 
+[The cost of a row](row-cost.md) has the size of the cache, and its index.
+
 **The sort order.** Runs and distinct counts need a receipt's lines together. We first wanted to find that column from the
 data alone. By calculation, with only the receipt, the product and an amount, sorting a large store by product saves as many
 bits as sorting it by receipt. So the writer takes the start of the primary key, and searches only without it.

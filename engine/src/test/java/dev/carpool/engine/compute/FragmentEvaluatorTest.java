@@ -214,24 +214,28 @@ SELECT date_key, count(*) FROM visits GROUP BY 1 | [[5, 1], [5000000000, 1], [50
         assertThat(reads.countSqlScans()).isPositive();
     }
 
+    /** Other work holds the pool, and a site's groups fit a worker's share but are too many for a preaggregation. */
     @Test
     void groupsOfAllSitesBeyondTheMemoryPoolAreComputedForEachSiteWithoutSql() {
+        MemoryPool memory = new MemoryPool(512 << 20);
+        reads.replaceEvaluator(memory, Settings.EMPTY, TaskSizes.DEFAULT);
         AggregateDefinition fragment = reads.compileFragment("SELECT customer, count(*) FROM sales GROUP BY 1");
         Segment segment = sites.readSegment(
-                "SELECT DATE '2025-01-01', range * 5000000011 FROM range(1000)",
+                "SELECT DATE '2025-01-01', range * 5000000011 FROM range(300000)",
                 List.of(new Column("day", SqlType.DATE), new Column("customer", SqlType.BIGINT)),
                 "day");
-        List<RowInput> rows = IntStream.rangeClosed(1, 300)
+        List<RowInput> rows = IntStream.rangeClosed(1, 16)
                 .mapToObj(siteId ->
                         new RowInput(siteId, Map.of("sales", new SiteRows(List.of(segment), null, IntRanges.ALL))))
                 .toList();
-        reads.replaceEvaluator(new MemoryPool(4 << 20), Settings.EMPTY, new TaskSizes(1, 1, 1, 100_000, 1, 1));
 
-        List<ColumnBatch> aggregateRows = reads.evaluateRows(fragment, rows, null);
-
-        assertThat(reads.readRows(
-                        fragment, aggregateRows, "SELECT count(*), sum(row_count), count(DISTINCT k0) FROM %s"))
-                .containsExactly("[300000, 300000, 1000]");
+        try (MemoryPool.Reservation _ = memory.account(memory.getCapacityBytes())) {
+            assertThat(reads.readRows(
+                            fragment,
+                            reads.evaluateRows(fragment, rows, null),
+                            "SELECT count(*), sum(row_count), count(DISTINCT k0) FROM %s"))
+                    .containsExactly("[4800000, 4800000, 300000]");
+        }
         assertThat(reads.countSqlScans()).isZero();
     }
 
