@@ -146,7 +146,8 @@ public final class CachedBlock implements Block {
     private boolean shouldDecode(Stored source, int readRowCount) {
         Policy.Eviction<?, ?> size = source.cache().policy().eviction().orElseThrow();
         return source.block().decodesAllRows(readRowCount)
-                || (caches.isRetaining() && size.weightedSize().orElseThrow() < MAX_SPECULATIVE_CACHE_SHARE * size.getMaximum()
+                || (caches.isRetaining()
+                        && size.weightedSize().orElseThrow() < MAX_SPECULATIVE_CACHE_SHARE * size.getMaximum()
                         && source.block().decodesAllRows((int) Math.min(
                                 getRowCount(),
                                 (readRowCount + PAGE_OPENING_ROWS)
