@@ -13,7 +13,8 @@ A review found that the newer features had weakened the check. A model that wrot
 | null, false, 0 and `[]` were equal in two reads of a query. | JSON texts are compared. Only an absent `excluded_sites` has a default. |
 | A lost connection was excused for 10 s after the recovery. | It is excused until the recovery. |
 | The age was checked only at sites that a pattern found in the SQL. | With a shared clock it is checked at every site, as the guarantee says. |
-| With `exclude`, any stale answer passed unless it named a store, and psql was not checked. | Its wait, a fault of site 0 or an unknown age after a site's restart must explain it, also over psql. |
+| With `exclude`, any stale answer passed unless it named a store, and psql was not checked. | Its wait, a fault of site 0 or an unknown age after a site's power loss must explain it, also over psql. |
+| The first version of that rule excused an unknown age in any fault of a site, even a pause. A restarted site keeps its ages, so a loss of them would have passed. | The record has each power loss, which alone stands for a reboot. `lose_age_after_restart` was missed before, and is caught. |
 | Any change of rights excused any denial, and `NOLOGIN` any error without a code. | Only a loss excuses a denial. A closed connection needs 57P01. |
 | psql's duplicate notices passed, and its last error hid the first. | A duplicate fails, and the first error counts. |
 | Dashboards and `exclude` displaced the earlier queries. | They have their own seeds and query slots. |

@@ -253,7 +253,7 @@ def check_age_with_exclusion(history: History, read: Exchange, submit_time: floa
     if lagging_sites:
         is_explained = lagging_sites == [0] and history.has_node_fault("site-0", read.end - staleness_ms / 1000, read.end)
     elif staleness_ms >= UNKNOWN_AGE_MS:
-        is_explained = any(history.has_node_fault(f"site-{each}", submit_time, read.end) for each in (0, *model.SITE_IDS))
+        is_explained = history.has_site_reboot(submit_time, read.end)
     else:
         is_explained = staleness_ms - wait_ms <= MAX_INITIAL_AGE_MS
     if not is_explained:

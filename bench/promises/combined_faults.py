@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from faults import LONG_OUTAGE_S, Fault
 from overlapping_faults import CUT_LINK, LINK_PROFILE, OverlappingFaultInjector
-from power_faults import PowerFaultInjector, discard_unsynchronized_writes
+from power_faults import PowerFaultInjector
 
 
 class CombinedFaultInjector(OverlappingFaultInjector, PowerFaultInjector):
@@ -21,7 +21,7 @@ class CombinedFaultInjector(OverlappingFaultInjector, PowerFaultInjector):
         return [self._lose_power, self._pause]
 
     def _lose_power(self, names: list[str]) -> None:
-        self._kill(names, lambda name: discard_unsynchronized_writes(self._cluster.directory / "nodes" / name))
+        self._kill(names, self._discard_writes)
 
     def _cut_coordinator_power(self, _: list[str]) -> None:
         self._cut_power(self._api.get_names("coordinator"))

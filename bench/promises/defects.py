@@ -214,6 +214,7 @@ def check_defects(record: list[Exchange]) -> bool:
     keys = {answer.read.key for answer in answers[:: len(answers) // SAMPLE_SIZE + 1]}
     kept_texts = (*TABLE_DUMPS[1:], *saved_tables.TABLE_DUMPS, EXCLUSION_SQL, roles.VIEW_SQL, *dashboards.create_page(0)[:1])
     keys.update(answer.read.key for answer in answers if answer.sql in kept_texts)
+    keys.add(find_answer(history, " OFFSET ").read.key)
     keys.update(key for outage in history.by_kind["offline_upgrade"] for key in outage.body["query_keys"])
     sample = [exchange for exchange in record if exchange.key in keys or not re.match(r"[pqr]\d", exchange.key)]
     if find_violations(History(sample)):

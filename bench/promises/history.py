@@ -115,6 +115,13 @@ class History:
         faults = self.find_faults(start_time, end_time)
         return not self.begin.body["has_shared_clock"] or any(not each.node or node in each.node.split() for each in faults)
 
+    def has_site_reboot(self, start_time: float, end_time: float) -> bool:
+        """Only a power loss stands for a reboot: a site that is merely restarted keeps its ages. `load` records no fault."""
+        first_time = min((fault.start for fault in self.find_faults(start_time, end_time)), default=math.inf)
+        return not self.begin.body["has_shared_clock"] or any(
+            loss.node.startswith("site-") and first_time <= loss.start < end_time for loss in self.by_kind["power_loss"]
+        )
+
     def _create_answer(self, request: model.Row, submit_time: float, read: Exchange) -> Answer:
         answer = Answer(request, submit_time, read, ())
         site_sets = [set(model.SITE_IDS)]

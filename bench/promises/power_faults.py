@@ -10,6 +10,7 @@ from pathlib import Path
 
 from cluster_driver import ClusterDriver
 from faults import Fault, FaultInjector
+from record import Exchange
 
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
@@ -63,6 +64,10 @@ class PowerFaultInjector(FaultInjector):
         names = names or list(self._api.roles)
         self._cluster.kill(*names)
         for name in names:
-            discard_unsynchronized_writes(self._cluster.directory / "nodes" / name)
+            self._discard_writes(name)
         time.sleep(self._random.uniform(0, 6))
         self._cluster.start_nodes({})
+
+    def _discard_writes(self, name: str) -> None:
+        self._recorder.write_exchange(Exchange("power_loss", name))
+        discard_unsynchronized_writes(self._cluster.directory / "nodes" / name)

@@ -7,6 +7,7 @@ from dataclasses import replace
 import model
 import roles
 import saved_tables
+from check import UNKNOWN_AGE_MS
 from history import Answer, History
 from queries import EXCLUSION_SQL
 from record import Exchange
@@ -61,6 +62,14 @@ def take_old_snapshot_despite_exclusion(_: list[Exchange], history: History) -> 
     answer = list_answers(history, EXCLUSION_SQL)[0]
     staleness_ms = 60_001 + round(1000 * (answer.read.end - answer.submit_time))
     answer.read.reply |= {"staleness_ms": staleness_ms, "stale": True, "lagging_sites": []}
+
+
+def lose_age_after_restart(record: list[Exchange], history: History) -> None:
+    history.begin.body["has_shared_clock"] = True
+    answer = list_answers(history, EXCLUSION_SQL)[0]
+    record[:] = [exchange for exchange in record if exchange.kind not in ("fault", "recovery", "power_loss")]
+    record.append(Exchange("fault", "site-1", "kill store", start=answer.submit_time, end=answer.submit_time))
+    answer.read.reply |= {"staleness_ms": UNKNOWN_AGE_MS, "stale": True, "lagging_sites": []}
 
 
 def lose_saved_row(_: list[Exchange], history: History) -> None:
@@ -126,6 +135,7 @@ DEFECTS: dict[Callable[[list[Exchange], History], None], str] = {
     count_excluded_site: "wrong answer",
     wait_despite_exclusion: "stale despite exclusion",
     take_old_snapshot_despite_exclusion: "stale despite exclusion",
+    lose_age_after_restart: "stale despite exclusion",
     lose_saved_row: "wrong answer",
     lose_saved_transactions: "wrong answer",
     give_version_two_states: "saved rows do not follow versions",
