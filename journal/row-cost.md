@@ -22,6 +22,12 @@ The [in-process benchmark](../docs/internals/development.md#measuring-one-compon
 two builds ran at the same time, and scanned rows without aggregates. *Bursts* below is a third of a burst's fragments on 104 million rows. *Distinct* is the 1,045 distinct counts,
 percentiles and subqueries of two bursts and a quarter of an hour, on 346 million. Each figure is the CPU time of one pair of runs, after warming up.
 
+## Result
+
+With all columns cached, three passes of *Bursts* took 42.1 s at 805af28c and 34.7 s at 98efdb2b, which is 18% less. DuckDB agreed with the 100 fragments that it checked in each.
+The larger pool and the collector's options add to that only where the cache was full. A cluster of two stores answered 12,262 queries before the last kernels landed, and the oracle agreed with 2,014.
+No real hub of 32 stores has measured these changes by themselves.
+
 ## Each change by itself
 
 | Change | Gain | Cost |
