@@ -22,3 +22,19 @@ Encoding takes 0.2 to 0.3 ms instead of 0.6 to 1.0. The site still runs two stat
 ## What did not help
 
 An exchange with one updated row costs 124 socket bytes. Replacing its two CBOR records by bare byte arrays gained nothing (122 before), since the connection's zstd stream had already removed the field names. Two TLS records take 76 of them, since the JDK pads each with 16 bytes. A site that pushed its log would save the request's 61 bytes, about a third of a converged version.
+
+## The floor of a converged link
+
+Three typical stores, a warehouse and the head office commit 1,620 times an hour. Their changes and the framing of 360 versions take 0.29 MB.
+
+A site that fails a second after a commit, and is restored from an image before it, must be detected. Without a message in that second, the hubs have the same state as after a restart without the commit.
+So each isolated commit needs its own TLS record, of at least 39 bytes with the JDK's padding.
+
+| Reports | MB an hour | Times the change log |
+| --- | --- | --- |
+| To two hubs, at about 60 bytes (now, computed) | 0.19 | About 1.7, and 1.8 with idle pings |
+| To two hubs, at 39 bytes | 0.13 | 1.43 |
+| To one hub, at 39 bytes | 0.06 | 1.22 |
+
+So a target of 1.2 is below the floor of that guarantee. Reporting only to the primary was rejected: a site cannot tell a paused or cut-off primary from a live one for several seconds, and its commits of that time
+would reach no hub. Reporting only in each version's reply would meet the target, and widen the second to the snapshot interval.

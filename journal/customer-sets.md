@@ -49,7 +49,8 @@ a large store's 8 hours and 2% of a typical store's, for a state that both ends 
 
 9b54b0b2 built it without that agreement. Only the site assigns codes, in the order of first use, so the dictionary only grows. A payload names a prefix of it, and any hub reads the part that it lacks.
 A restarted site has a new dictionary id. It costs a round trip for new values, about 48 bytes of heap for each at the site, and at most 1/32 of a hub's heap. The table above is the only measurement of its gain by itself.
-`none` uses the dictionary too.
+`none` and `window` do not use the dictionary, since their hubs retain nothing; this entry first said the opposite. Three sets of customers took 14%, 42% and about 53% fewer bytes
+with it than in `none`. So a `none` that kept dictionaries would be roughly a quarter to a third cheaper, and every ratio against it that much lower. That was not run.
 
 A first hour at a third of `none`, which is 6.4, needs the dictionary *and* no columns in that hour. The columns then come an hour later, and the total rises.
 
@@ -69,18 +70,51 @@ The run's pauses made misses decay faster than their half-life of an hour. The s
 
 The first sample of `none` had 18 wrong answers, in which `stock` counted twice. An uncommitted experiment had built that store's segments from a minimum date, which gave the undated table two partitions. The sample was repeated after their deletion.
 
-## Customers without receipts, not built
+## Customers without receipts
 
-The codec predicts a customer from the receipt, so the policy always copies both. On 20 days of 200,000 lines:
+The codec predicts a customer from the receipt, so the policy always copied both. `ColumnCosts` could not price the customer alone: 40% of its values are NULL, and those rows stay
+interchangeable. It now prices the rows with a column's most frequent value apart from the others. Bits a row, from `bench/links/ColumnBenchmark.java`:
 
-| Step | Bits a row |
+| Step | 300,000 lines a day | Estimated | 25,000 lines a day | Estimated |
+| --- | --- | --- | --- | --- |
+| Date, product, promotion and amounts | 1.87 | 3.34 | 4.65 | 4.51 |
+| Then the channel | 0.47 | 0.54 | 0.77 | 0.84 |
+| Then the customer | 7.62 | 8.13 | 6.21 | 7.27 |
+| Then receipt and time | 5.08 | 3.37 | 4.38 | 3.60 |
+
+A tier now ends where further columns add 2 bits a row, so a large store can leave a third of its columns at the site. Each further tier rewrites its segments, for 0.5 to 1.1 us a row at the hub.
+
+The sample has less than one day of a large store. So it overprices the first step and underprices the last, and one factor for the table made the last worse: receipts were estimated at 1.3 MB and
+took 2.6. `SizeCorrections` therefore learns a factor for each step. Its gain by itself was not measured.
+
+One store of 100,000 lines on each of 460 days, counted as large, for the first hour of `dashboards` with all templates at 12,000 queries an hour. Single runs; each agreed with the oracle.
+
+| MB | Aggregates | Columns | Total | `none` divided by it |
+| --- | --- | --- | --- | --- |
+| `none`, extrapolated with a standard error of 2.2 | | | 58.8 | |
+| Only aggregates (`retention.materialization=never`) | 35.3 | 0 | 38.1 | 1.54 |
+| Before | 15.8 | 19.5 | 36.5 | 1.61 |
+| b42094b5, which also has [the larger budget](materialization-policy.md#the-budget-was-underestimated) | 12.1 | 21.6 | 34.9 | 1.68 |
+| The best columns in hindsight, computed | 6.5 to 8.8 | 12.6 | 20 to 22 | 2.6 to 2.9 |
+
+I expected a quarter off the first hour. With all templates, customers are also counted by the hour, so the policy still copied the receipts of 70 days, at half their true price.
+
+### The bound on the first hour
+
+The last row starts from every transfer of the run with only aggregates, and spreads its bytes evenly over its dates. For each date it then takes the cheapest of the 16 combinations of product, amounts,
+customer and receipt, at their measured bits, plus the transfers that the combination does not serve. It adds 1.1 MB for the other tables and 0.9 for reference data and requests. The range is whether
+the transfers under 3 kB, 2.3 MB, disappear.
+
+That favours hindsight twice: the columns arrive before the first query, which the twofold bound forbids, and a set of half the dates costs half, though sets grow more slowly. It still falls short of
+a third of `none`, which is 19.6. The reason is that the latest 92 days are read for 11 to 40 bits a row in that hour, and their columns cost 7 to 15.
+
+It bounds this design, aggregates and columns, and not every possible code. The policy is 1.6 to 1.7 times above it, and no online rule for ski rental guarantees less than 1.58.
+
+| Not built | Why |
 | --- | --- |
-| Date, product, channel, promotion and amounts | 2.80 |
-| Then the customer alone | 7.38 |
-| Then receipt and time | 4.89 |
-
-A large store could thus save a third of its columns by leaving basket counts and hours at the site, whose aggregates are small. But `ColumnCosts` estimates that second step at 10.95, since it
-cannot price a pairing in which 40% of the values are NULL. That estimate is the next thing to fix.
+| A base aggregate by date, customer and category | It takes 4.2 bits a row against 7.2 for product and customer, and by my estimate serves three fifths of their misses. |
+| Columns encoded given the retained aggregates | A month by customer and category holds at most a quarter of those columns' bits, and sampling rows under such sums has no simple code. |
+| Sets without row counts | The counts are about a third of a set. They let a hub apply deletions, and `none` would save the same share. |
 
 ## Reference changes
 

@@ -91,6 +91,48 @@ the limit of 2N allowed 52 MB until the third. The bound decides both misses.
 | A reserve of the budget for replacements | Batches already leave a tenth of the copied bytes unspent, and a burst raises N while no batch starts. |
 | Pausing copies whenever a hub has a backlog | In six profiles of bursts at 192 sites, copying had 0 to 3.8% of a hub's samples. |
 
+## The budget was underestimated
+
+The section above blames the bound, by the hubs' own account of N. I ran `none` on the same trace, and compared the two after equal numbers of fragment reads. The account was a quarter to a third too low.
+The same three stores, with all templates; single runs, MB.
+
+| After this many reads | 5,000 | 8,000 | 14,000 (the second burst) | 19,000 |
+| --- | --- | --- | --- | --- |
+| `none`, measured | 8.9 | 13.2 | 29.4 | 40.4 |
+| N at 805af28c | 7.0 | 11.0 | 21.1 | 30.4 |
+| N at b42094b5 | 8.4 | 12.4 | 27.7 | 38.5 |
+
+Sets of customers were the whole error: 17.6 MB against 29.7. The planner drew a customer for each row, and then scaled the cells by one day's clustering. A filter on products removes that clustering,
+and `customer_id IS NOT NULL` removes one cell and not 40% of them. It now draws once for each receipt that the filters keep. By itself, that took the uncalibrated estimates of those sets from 0.71 to 1.12 times
+their encoded size. Calibration had hidden the error from `none`, but it stops once a hub holds columns.
+
+Three smaller changes came with it, and were not measured apart.
+
+| Change | Why |
+| --- | --- |
+| Demand is broad at 1.25 reads for each fetch, not 1.5 | The first burst of all templates stayed below 1.5, so no column was copied for several minutes. |
+| A batch is a tenth of the earlier ones, not a fifth | 3 MB of one hub's budget were unspent at the second burst. |
+| With broad demand, at most a million rows replace an aggregate of half their size | Joins of shipments and deliveries sent 560 kB of nearly raw rows, and then the same rows as columns. |
+
+| Run | Aggregates, MB | Total once converged, MB | Converged after | Reads that needed a site, minutes 15 to 60 |
+| --- | --- | --- | --- | --- |
+| 805af28c; its answers were not checked | 7.8 | 73.3 | 32 minutes | About 2% |
+| b42094b5 | 6.2 | 71.7 | 29 minutes | About 0.7%: 1.8% until minute 30, and then none |
+| 7c96c56c, at a load average of 200 | 7.1 | 72.9 | 32 minutes | Not recorded |
+
+Against the measured `none` after equal numbers of reads, the second run peaked at 1.9 times, so this slack is used up. The cost is that hubs decode the same columns earlier: 1.45 us a row in two tiers, with a flat profile.
+At four hotels, 100 unrelated queries still copied nothing.
+
+Two thirds of the second burst's remaining site reads are year-long sums. Product and amounts for all dates take 19 MB, and the bound allows about 28 by then, of which recent customers and the other tables need half.
+
+**The floor.** The first burst needs 3.6 MB of aggregates unless it waits for columns, and [commit reports](change-log-codec.md#the-floor-of-a-converged-link) need 1.0 MB in 8 hours. With the central copy's 65.7 MB that is 1.07 times.
+The rest of the distance is 2.6 to 3.5 MB of later aggregates, 0.8 for sending columns in steps, 0.6 of reference columns, and the requests.
+
+| Rejected on paper | Why |
+| --- | --- |
+| Never copy the receipts and times of old dates | It saves 17% of the copy, and so meets the total. But about 0.3% of the reads would need the stores for ever, and wait for any that is offline. |
+| Columns of the last five weeks in the first burst | It saves about 1.3 MB, and costs each store 3 CPU-s while the burst waits. |
+
 ## Large tables
 
 A diff costs about 100 bytes, so by bytes alone a recurring query needs a large site for ever. 1b320e19 therefore counted each miss's penalty for large tables too, within N/3. That limit
