@@ -33,3 +33,9 @@ One store was paused from 2115 to 2190. At 2150.5, the hubs of the first zone we
 Untried: shards of equal rows instead of equal site counts, sending a slow hub's part to its standby too, and materialized distinct counts.
 
 The machines were held for 25 minutes after the replay had ended, which wasted about 210 of the run's 620 core-hours.
+
+## Second question
+
+Since that run, shards are balanced by rows, a waiting read is hedged at its standby, sites order a burst's scans alike, and hubs have a larger pool and other aggregates.
+The first three change only the maximum over many hubs or sites, which one shard cannot show, and 6 hubs understated it fourfold (2.6 s against 9.9 s). The first run's templates have
+since been used for tuning. So the same layout and phases run again, with a new `held-out` group and the seeds 9003 and 9004.
