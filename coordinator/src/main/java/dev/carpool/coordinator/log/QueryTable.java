@@ -51,7 +51,7 @@ public final class QueryTable {
     private long expiredCount;
     private long latestAnsweredVersion;
     private @Nullable Membership membership;
-    private @Nullable CatalogSnapshot catalog;
+    private volatile @Nullable CatalogSnapshot catalog;
 
     record UserKey(String userName, String idempotencyKey) {}
 
@@ -166,7 +166,7 @@ public final class QueryTable {
     }
 
     /** Returns the catalog, once a leader has committed it. */
-    public synchronized Optional<CatalogSnapshot> findCatalog() {
+    public Optional<CatalogSnapshot> findCatalog() {
         return Optional.ofNullable(catalog);
     }
 

@@ -34,6 +34,10 @@ public final class CatalogService {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
     private final LiveCatalog catalog;
+
+    /** The logged catalog whose listeners have all run. */
+    private volatile @Nullable CatalogSnapshot appliedCatalog;
+
     private final QueryLog log;
     private final LiveTopology topology;
     private final HubCaller hubs;
@@ -69,7 +73,11 @@ public final class CatalogService {
     public void synchronizeWithLeader() {
         log.awaitCommittedEntries();
         log.checkNotRestored();
-        var _ = applyLoggedCatalog();
+        // A burst's requests all pass here, and would resume singly behind the lock.
+        CatalogSnapshot applied = appliedCatalog;
+        if (applied == null || !applied.equals(catalog.getSnapshot()) || !log.getTable().findCatalog().equals(Optional.of(applied))) {
+            var _ = applyLoggedCatalog();
+        }
     }
 
     /**
@@ -204,6 +212,7 @@ public final class CatalogService {
     private synchronized Optional<CatalogSnapshot> applyLoggedCatalog() {
         Optional<CatalogSnapshot> logged = log.getTable().findCatalog();
         logged.ifPresent(catalog::replace);
+        appliedCatalog = logged.orElse(null);
         return logged;
     }
 }
