@@ -3,7 +3,6 @@ package dev.carpool.hub.link;
 import static dev.carpool.core.config.SiteLink.REFERENCE_SITE_ID;
 
 import dev.carpool.core.CarpoolException;
-import dev.carpool.core.CpuStarvation;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
@@ -215,10 +214,7 @@ final class ReplicatedReferenceStore implements ReferenceStore {
         if (local.findCopy() == null) {
             return opened.copy();
         }
-        // An update takes several turns in a starved node's queues, so its time grows faster than the factor.
-        int factor = CpuStarvation.getFactor();
-        return clock.addTimeout(
-                        opened.copy(), UPDATE_TIMEOUT.multipliedBy(Math.min(factor * factor, CpuStarvation.MAX_FACTOR)))
+        return clock.addExtensibleTimeout(opened.copy(), UPDATE_TIMEOUT)
                 .exceptionallyComposeAsync(
                         error -> {
                             if (!(error instanceof TimeoutException)) {

@@ -1,5 +1,6 @@
 package dev.carpool.hub.link;
 
+import dev.carpool.core.CpuStarvation;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -21,17 +22,25 @@ final class TimeoutClock {
 
     /** Returns {@code future}, which fails with a TimeoutException after {@code timeout}. */
     <T> CompletableFuture<T> addTimeout(CompletableFuture<T> future, Duration timeout) {
-        enforceDeadline(future, getNanos() + timeout.toNanos());
+        enforceDeadline(future, getNanos() + timeout.toNanos(), timeout, 0);
         return future;
     }
 
-    private void enforceDeadline(CompletableFuture<?> future, long deadlineNanos) {
+    /** Like {@link #addTimeout}, but the timeout starts again if it ends while the process is short of CPU time. */
+    <T> CompletableFuture<T> addExtensibleTimeout(CompletableFuture<T> future, Duration timeout) {
+        enforceDeadline(future, getNanos() + timeout.toNanos(), timeout, CpuStarvation.MAX_FACTOR - 1);
+        return future;
+    }
+
+    private void enforceDeadline(CompletableFuture<?> future, long deadlineNanos, Duration period, int extensionCount) {
         long remainingNanos = deadlineNanos - getNanos();
-        if (remainingNanos <= 0) {
+        if (remainingNanos <= 0 && extensionCount > 0 && CpuStarvation.getFactor() > 1) {
+            enforceDeadline(future, getNanos() + period.toNanos(), period, extensionCount - 1);
+        } else if (remainingNanos <= 0) {
             future.completeExceptionally(new TimeoutException());
         } else if (!future.isDone()) {
             CompletableFuture.delayedExecutor(remainingNanos, TimeUnit.NANOSECONDS, Thread::startVirtualThread)
-                    .execute(() -> enforceDeadline(future, deadlineNanos));
+                    .execute(() -> enforceDeadline(future, deadlineNanos, period, extensionCount));
         }
     }
 }
