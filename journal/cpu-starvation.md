@@ -33,3 +33,24 @@ Both complete runs answered every query, and passed the history check. Progress 
 - **Ratis ends a term after a pause of 1.8 s**, which its own monitor measures on the wall clock. The same setting delays a deposed leader's candidacy, so raising it slows some failovers. This is open.
 - **A TLS handshake times out after 10 s**, whatever the factor.
 - **Idle costs dominate.** On 2 cores, the sites' scans and workers got about 36 CPU-seconds in the burst's first 110 s. The rest went to compilation, commits, timers and event loops, whose cost grows with the run's length. The sampler itself took about 4% of a site's samples in a profile.
+
+## Finding where the burst waits
+
+A temporary trace of each window, fragment, request and scan, and dumps of the virtual threads, replaced the guesses. One run each, on a busy machine. Each row adds to the one above, and other work on the sites and the planner was merged between them.
+
+| Change | Cores | 10%, 30%, 50%, 100% answered, s | CPU, s | Ended terms | Failed hubs | Failed attempts |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before, from the table above | 4 | 208, 256, 260, 274 | 1,033 | 1 | 4 | 2,015 |
+| A common order at sites; no step-down by the pause monitor | 4 | 109, 138, 153, 173 | 676 | 0 | 0 | 480 |
+| No monitor for each read and task; longer windows at a starved leader | 4 | 71, 114, 123, 153 | 610 | 0 | 0 | 1,812 |
+| Any byte answers a probe | 2 | 153, 409, 427, 471 | 945 | 1 | 0 | 1,303 |
+| The wait for reference changes is extended when it ends; no lock to confirm the catalog | 4 | 78, 115, 145, 165 | 656 | 0 | 0 | 0 |
+
+The first row ran on a much busier machine, so its times do not compare. Over 700 answers of each later run were marked stale. The roofline of steady progress is 10% of the answers in each tenth of the time, and that of CPU time is the unconfined run's.
+
+- **The sites' order was the wrong guess here.** Their queues were nearly empty: a scan waited 0.1 s at the median, and a fetch took 2 s, but a fragment waited 44 s for its sites.
+- **Monitors reorder virtual threads.** Those that block on one resume singly, and each goes behind all runnable work. Up to 129 waited for `SiteChannel.isConnected`, which every read and heartbeat calls for every site, and nearly every chain-wide query had a thread in such a queue. Without that lock, and with an inbox in `FairExecutor`, the fragment's 44 s became 11 s.
+- **Failed attempts came from site 0.** The history of the run on 2 cores names no other awaited site. A hub gave up on reference changes after a fixed 5 s. Multiplying that by the factor failed, since a hub is idle, with a factor of 1, until the window arrives. The probe had been suspected first; its change is covered by a test, but its gain was not isolated.
+- **Ratis reads one property for two purposes.** Its pause monitor now gets an endless value, and its division the short one. The term on 2 cores ended in another way: the leader's own check of its followers ran before `excuseSlowFollowers` did. Ratis casts the follower's record to its own class, so that cannot be wrapped. This is open.
+- **The leader is the next limit.** It gets one process's share of the cores, so it dispatched the burst over 100 s on 4 cores, and its windows were 50 s apart on 2. Meanwhile the clients repeat their submissions, and each repetition needs a round trip of the log.
+- **The target of 1.2 is missed.** The run on 2 cores took 1.44 times the CPU time of the last row, whose build is later. Compilation, commits and timers grow with a run's length.
