@@ -75,7 +75,9 @@ public final class CatalogService {
         log.checkNotRestored();
         // A burst's requests all pass here, and would resume singly behind the lock.
         CatalogSnapshot applied = appliedCatalog;
-        if (applied == null || !applied.equals(catalog.getSnapshot()) || !log.getTable().findCatalog().equals(Optional.of(applied))) {
+        if (applied == null
+                || !applied.equals(catalog.getSnapshot())
+                || !log.getTable().findCatalog().equals(Optional.of(applied))) {
             var _ = applyLoggedCatalog();
         }
     }

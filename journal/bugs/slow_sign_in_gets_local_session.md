@@ -1,0 +1,9 @@
+# A slow sign-in got a session that only one coordinator accepted
+
+**Found by:** the promise check. Three requests got 401 with a session that had just been accepted.
+
+**Cause:** By the source, `ConsoleSessions` took a commit of over 3 s for a lost majority, and issued a session for that coordinator alone. That fallback exists so that an operator can open the console during an outage.
+
+**Fix:** `POST /v1/logins` waits for the log, or answers 503. For a user's token, the 3 s grow with the starvation factor.
+
+**Test:** None delays a commit, so neither the cause nor the fix has been reproduced.
