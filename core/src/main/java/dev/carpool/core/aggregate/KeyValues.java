@@ -15,9 +15,12 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** A superset of the integers of a join key: the values themselves while they are few, or else their range. It is not thread-safe. */
+/** A superset of the integers of a join key: the values themselves while they are few and sparse, or else their range. It is not thread-safe. */
 public final class KeyValues {
     private static final int MAX_LISTED_VALUES = 2048;
+
+    /** Values that fill this share of their range are not listed, since a list costs more to compile than the other rows to read. */
+    private static final double MIN_RANGE_DENSITY = 0.7;
 
     private final Set<Long> values = new HashSet<>();
     private long minimum = Long.MAX_VALUE;
@@ -63,7 +66,9 @@ public final class KeyValues {
             return definition;
         }
         List<Expression> predicate = new ArrayList<>(definition.predicate());
-        if (isListed && !values.isEmpty()) {
+        if (isListed
+                && !values.isEmpty()
+                && values.size() < MIN_RANGE_DENSITY * ((double) maximum - (double) minimum + 1)) {
             List<Expression> arguments = Stream.concat(
                             Stream.of(key), values.stream().sorted().map(KeyValues::toLiteral))
                     .toList();
@@ -77,8 +82,8 @@ public final class KeyValues {
                     false));
         } else {
             // Without values, the bounds reject every row.
-            predicate.add(compareKey(key, ">=", isListed ? 1 : minimum));
-            predicate.add(compareKey(key, "<=", isListed ? 0 : maximum));
+            predicate.add(compareKey(key, ">=", minimum > maximum ? 1 : minimum));
+            predicate.add(compareKey(key, "<=", minimum > maximum ? 0 : maximum));
         }
         return new AggregateDefinition(
                 definition.source(), predicate, definition.keys(), definition.measures(), definition.determinedKeys());

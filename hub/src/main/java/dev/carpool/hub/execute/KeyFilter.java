@@ -22,10 +22,32 @@ final class KeyFilter {
 
     private static final int WORD_COUNT = (1 << HASH_BITS) / Long.SIZE;
 
+    /** A column is not filtered in a chunk in which this many evenly spaced rows all pass. */
+    private static final int SAMPLED_ROW_COUNT = 32;
+
     /** The most selective one is first. */
     private final List<ColumnFilter> columns;
 
-    private record ColumnFilter(int columnIndex, BitSet hashes) {}
+    private record ColumnFilter(int columnIndex, BitSet hashes) {
+        boolean acceptsSample(long[] values) {
+            for (int row = 0; row < values.length; row += Math.ceilDiv(values.length, SAMPLED_ROW_COUNT)) {
+                if (!hashes.get(toBitIndex(values[row]))) {
+                    return false;
+                }
+            }
+            return true;
+        }
+
+        int[] findAcceptedRows(long[] values) {
+            int[] rows = new int[values.length];
+            int rowCount = 0;
+            for (int row = 0; row < values.length; row++) {
+                rows[rowCount] = row;
+                rowCount += hashes.get(toBitIndex(values[row])) ? 1 : 0;
+            }
+            return Arrays.copyOf(rows, rowCount);
+        }
+    }
 
     /** Creates the filter of some columns from the results of {@link #encodeHashes} on as many columns of the other input. */
     KeyFilter(List<byte[]> encodedHashes, List<Integer> keyIndexes) {
@@ -52,8 +74,9 @@ final class KeyFilter {
         for (byte[] chunk : chunks) {
             ColumnBatch aggregateRows = ChunkCodec.decode(chunk);
             for (int index = 0; index < words.length; index++) {
-                for (long hash : ChunkPartitioner.computeHashes(aggregateRows, List.of(keyIndexes.get(index)))) {
-                    words[index][toBitIndex(hash) / Long.SIZE] |= 1L << toBitIndex(hash);
+                for (long value :
+                        ChunkPartitioner.toHashInputs(aggregateRows.columns().get(keyIndexes.get(index)))) {
+                    words[index][toBitIndex(value) / Long.SIZE] |= 1L << toBitIndex(value);
                 }
                 if (aggregateRows.columns().get(keyIndexes.get(index)) instanceof ColumnVector.Longs keys) {
                     addValues(keys, values.get(index));
@@ -102,19 +125,15 @@ final class KeyFilter {
     ColumnBatch filterRows(ColumnBatch aggregateRows) {
         ColumnBatch kept = aggregateRows;
         for (ColumnFilter column : columns) {
-            long[] hashes = ChunkPartitioner.computeHashes(kept, List.of(column.columnIndex()));
-            int[] rows = new int[hashes.length];
-            int rowCount = 0;
-            for (int row = 0; row < hashes.length; row++) {
-                rows[rowCount] = row;
-                rowCount += column.hashes().get(toBitIndex(hashes[row])) ? 1 : 0;
+            long[] values = ChunkPartitioner.toHashInputs(kept.columns().get(column.columnIndex()));
+            if (!column.acceptsSample(values)) {
+                kept = kept.selectRows(column.findAcceptedRows(values));
             }
-            kept = rowCount == rows.length ? kept : kept.selectRows(Arrays.copyOf(rows, rowCount));
         }
         return kept;
     }
 
-    private static int toBitIndex(long hash) {
-        return (int) (hash >>> Integer.SIZE) & ((1 << HASH_BITS) - 1);
+    private static int toBitIndex(long value) {
+        return (int) (ChunkPartitioner.hashValue(value) >>> Integer.SIZE) & ((1 << HASH_BITS) - 1);
     }
 }

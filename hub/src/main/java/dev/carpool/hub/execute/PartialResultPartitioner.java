@@ -9,6 +9,7 @@ import dev.carpool.protocol.RunQuery;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ChunkPartitioner;
 import dev.carpool.transport.codec.ColumnBatch;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -27,6 +28,9 @@ record PartialResultPartitioner(
         Function<PartialResult.KeySource, CompletableFuture<List<byte[]>>> keyHashFetcher) {
     /** The aggregate rows of a task whose output is much smaller than its input. With more, its arrays outgrow a core's cache. */
     private static final int LARGE_TASK_AGGREGATE_ROWS = 500_000;
+
+    /** A chunk of which a filter keeps this share of the rows is sent whole, since encoding a row costs more than joining it. */
+    private static final double MIN_UNCHANGED_SHARE = 0.7;
 
     /** Returns all partitions that differ from the given one only in their index. */
     CompletableFuture<List<PartialResultData>> partitionAggregateRows(
@@ -72,9 +76,30 @@ record PartialResultPartitioner(
                         whole,
                         partition,
                         LARGE_TASK_AGGREGATE_ROWS,
-                        chunks -> partitioner.apply(chunks.stream()
-                                .map(chunk -> filter.filterRows(ChunkCodec.decode(chunk)))
-                                .toList())));
+                        chunks -> partition.count() == 1
+                                ? List.of(filterChunks(chunks, filter, partitioner))
+                                : partitioner.apply(chunks.stream()
+                                        .map(chunk -> filter.filterRows(ChunkCodec.decode(chunk)))
+                                        .toList())));
+    }
+
+    /** Returns the chunks of a single partition. One that would lose few rows is not encoded again. */
+    private static List<byte[]> filterChunks(
+            List<byte[]> chunks, KeyFilter filter, Function<List<ColumnBatch>, List<List<byte[]>>> partitioner) {
+        List<byte[]> result = new ArrayList<>();
+        List<ColumnBatch> filtered = new ArrayList<>();
+        for (byte[] chunk : chunks) {
+            ColumnBatch kept = filter.filterRows(ChunkCodec.decode(chunk));
+            if (kept.rowCount() >= MIN_UNCHANGED_SHARE * ChunkCodec.getRowCount(chunk)) {
+                result.add(chunk);
+            } else {
+                filtered.add(kept);
+            }
+        }
+        if (!filtered.isEmpty()) {
+            result.addAll(partitioner.apply(filtered).getFirst());
+        }
+        return result;
     }
 
     private <T> CompletableFuture<List<T>> runTasks(

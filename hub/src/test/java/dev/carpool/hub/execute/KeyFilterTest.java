@@ -44,6 +44,8 @@ class KeyFilterTest {
                 .containsPattern("IN \\D+1\\D+2\\D+7\\D+$");
         assertThat(restrictKey(createAggregateRows(5, 6), createAggregateRows(10, 4000)))
                 .containsPattern("<= \\D+3999\\D+>= \\D+5\\D+$");
+        assertThat(restrictKey(createAggregateRows(1, 5), createAggregateRows(6, 9)))
+                .containsPattern("<= \\D+8\\D+>= \\D+1\\D+$");
         assertThat(restrictKey()).containsPattern("<= \\D+0\\D+>= \\D+1\\D+$");
     }
 

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 
 /** Divides the rows of chunks by a hash of some columns. Every process gives equal values the same partition. */
 public final class ChunkPartitioner {
@@ -39,15 +38,18 @@ public final class ChunkPartitioner {
     public static List<List<byte[]>> partitionBatches(
             List<ColumnBatch> batches, List<Integer> keyIndexes, List<Integer> readIndexes, int partitionCount) {
         ColumnBatch batch = ColumnBatch.concatenate(batches);
-        return Arrays.stream(groupRows(orderRows(batch, keyIndexes), computeHashes(batch, keyIndexes), partitionCount))
+        int[] orderedRows = orderRows(batch, keyIndexes);
+        return Arrays.stream(
+                        partitionCount == 1
+                                ? new int[][] {orderedRows}
+                                : groupRows(orderedRows, computeHashes(batch, keyIndexes), partitionCount))
                 .map(rows -> rows.length == 0 ? List.<byte[]>of() : List.of(encodeRows(batch, rows, readIndexes)))
                 .toList();
     }
 
     /** Returns the ascending rows of each partition. */
     public static int[][] divideRows(ColumnBatch batch, List<Integer> keyIndexes, int partitionCount) {
-        return groupRows(
-                IntStream.range(0, batch.rowCount()).toArray(), computeHashes(batch, keyIndexes), partitionCount);
+        return groupRows(listRows(batch), computeHashes(batch, keyIndexes), partitionCount);
     }
 
     private static byte[] encodeRows(ColumnBatch batch, int[] rows, List<Integer> readIndexes) {
@@ -64,24 +66,45 @@ public final class ChunkPartitioner {
         if (keyIndexes.size() == 1 && batch.columns().get(keyIndexes.getFirst()) instanceof ColumnVector.Longs key) {
             return AggregateRowOrder.sortRows(new ColumnBatch(batch.rowCount(), List.of(key)), 1, _ -> false);
         }
-        return IntStream.range(0, batch.rowCount()).toArray();
+        return listRows(batch);
+    }
+
+    private static int[] listRows(ColumnBatch batch) {
+        int[] rows = new int[batch.rowCount()];
+        for (int row = 0; row < rows.length; row++) {
+            rows[row] = row;
+        }
+        return rows;
     }
 
     /** NULL hashes as 0, in either representation. */
-    public static long[] computeHashes(ColumnBatch batch, List<Integer> keyIndexes) {
+    private static long[] computeHashes(ColumnBatch batch, List<Integer> keyIndexes) {
         long[] hashes = new long[batch.rowCount()];
         for (int keyIndex : keyIndexes) {
-            ColumnVector column = batch.columns().get(keyIndex);
+            long[] values = toHashInputs(batch.columns().get(keyIndex));
             for (int row = 0; row < hashes.length; row++) {
-                long value = switch (column) {
-                    case ColumnVector.Longs longs -> longs.isNull(row) ? 0 : longs.get(row);
-                    case ColumnVector.Texts texts -> Objects.hashCode(texts.get(row));
-                };
-                long mixed = (hashes[row] + value) * MULTIPLIER;
-                hashes[row] = (mixed ^ (mixed >>> 32)) * MULTIPLIER;
+                hashes[row] = hashValue(hashes[row] + values[row]);
             }
         }
         return hashes;
+    }
+
+    /** Returns the numbers that stand for a column's values in {@link #hashValue}. The caller must not modify them. */
+    public static long[] toHashInputs(ColumnVector column) {
+        return switch (column) {
+            case ColumnVector.Longs longs -> {
+                long[] values = longs.nulls.isEmpty() ? longs.values : longs.values.clone();
+                longs.nulls.stream().forEach(row -> values[row] = 0);
+                yield values;
+            }
+            case ColumnVector.Texts texts ->
+                texts.values.stream().mapToLong(Objects::hashCode).toArray();
+        };
+    }
+
+    public static long hashValue(long value) {
+        long mixed = value * MULTIPLIER;
+        return (mixed ^ (mixed >>> 32)) * MULTIPLIER;
     }
 
     private static int[][] groupRows(int[] orderedRows, long[] hashes, int partitionCount) {

@@ -120,16 +120,30 @@ public final class IntegerColumn {
     private static IntegerColumn divide(ColumnVector.Longs longs) {
         long divisor = 0;
         for (int row = 0; row < longs.size() && divisor != 1; row++) {
-            divisor = findCommonDivisor(divisor, longs.values[row]);
+            if (row == 0 || longs.values[row] != longs.values[row - 1]) {
+                divisor = findCommonDivisor(divisor, longs.values[row]);
+            }
         }
         if (divisor <= 1 || longs.size() == 1) {
             return new IntegerColumn(longs.values, longs.nulls, 1, 0, null);
         }
+        // An exact quotient is the product with the inverse of the divisor's odd part, modulo 2^64.
+        int shift = Long.numberOfTrailingZeros(divisor);
+        long inverse = invertOddNumber(divisor >> shift);
         long[] quotients = new long[longs.size()];
         for (int row = 0; row < quotients.length; row++) {
-            quotients[row] = longs.values[row] / divisor;
+            quotients[row] = (longs.values[row] >> shift) * inverse;
         }
         return new IntegerColumn(quotients, longs.nulls, divisor, 0, null);
+    }
+
+    /** Returns the inverse modulo 2^64. The number is its own inverse in 3 bits, and each step of Newton's method doubles those. */
+    private static long invertOddNumber(long number) {
+        long inverse = number;
+        for (int bitCount = 3; bitCount < Long.SIZE; bitCount *= 2) {
+            inverse *= 2 - number * inverse;
+        }
+        return inverse;
     }
 
     /** The dictionary is sorted, so sorted texts have sorted indexes, and neighbours share prefixes. */
