@@ -34,3 +34,5 @@ The oracle needs every commit since the import. With one file for each replay, a
 
 The first sizes assumed that the cluster would keep up with 150 queries a second from a cold JVM. It did not: median waits were 16 to 24 s. The effect of C1 was not measured by itself.
 The demo's saving is far below the targets for a peak hour. Two likely causes, neither isolated: a few hundred queries hardly repay a wide aggregate, and a backlog lets even `none` answer identical texts once.
+
+With three hours of trace over 37,000 rows on 2 cores, `none` and `full` sent 173 and 167 kB at 805af28c, and 166 kB each at 9c4dfee1. The split into payloads and control messages was not measured.

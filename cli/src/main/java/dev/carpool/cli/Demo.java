@@ -161,8 +161,8 @@ final class Demo {
                         - report.hourlyBytes().get(1).bytes().getTotal());
         double ratio = (double) unshared.report().bytes().getTotal()
                 / shared.report().bytes().getTotal();
-        output.accept("%nSharing saved %.0f%% of the bytes on site links (a factor of %.1f)."
-                .formatted(100 - 100 / ratio, ratio));
+        output.accept("%nSharing saved %d%% of the bytes on site links (a factor of %.1f)."
+                .formatted(Math.round(100 - 100 / ratio), ratio));
     }
 
     private void printRow(String label, Run unshared, Run shared, ToLongFunction<ReplayReport> figure) {
