@@ -168,7 +168,8 @@ public final class WorkerPool implements AutoCloseable {
         return Math.max(priority.arrivalNanos() - startNanos, System.nanoTime() - startNanos - MAX_DELAY_NANOS);
     }
 
-    private static Priority getPriority() {
+    /** Returns the priority of the calling thread. */
+    public static Priority getPriority() {
         return Objects.requireNonNullElseGet(PRIORITY.get(), () -> new Priority(false, System.nanoTime(), 0));
     }
 

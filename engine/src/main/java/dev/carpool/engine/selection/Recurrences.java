@@ -1,5 +1,6 @@
 package dev.carpool.engine.selection;
 
+import dev.carpool.engine.compute.WorkerPool;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.aggregate.AggregateDefinition;
@@ -14,8 +15,11 @@ public final class Recurrences {
     /** A fragment recurs once it is read this many versions after its first read, which is about a minute and a half. */
     private static final int MIN_VERSION_COUNT = 9;
 
-    private static final double NEW_WEIGHT = 0.6;
-    private static final double RECURRING_WEIGHT = 3;
+    private static final double NEW_WEIGHT = 0.5;
+    private static final double RECURRING_WEIGHT = 2;
+
+    /** A read in a burst delays the reads behind it, whereas builds and other reads use idle workers. */
+    private static final double BURST_FACTOR = 3;
     private static final int MAX_FRAGMENT_COUNT = 50_000;
 
     private final AtomicLong versionCount = new AtomicLong();
@@ -31,11 +35,10 @@ public final class Recurrences {
         versionCount.incrementAndGet();
     }
 
-    /** Records a read, and returns its weight as evidence of future reads. */
+    /** Records the calling thread's read, and returns its weight as evidence of future reads. */
     public double weighRead(AggregateDefinition fragment) {
         long count = versionCount.get();
-        return count - firstReads.get(fragment.hashCode(), _ -> count) >= MIN_VERSION_COUNT
-                ? RECURRING_WEIGHT
-                : NEW_WEIGHT;
+        boolean isRecurring = count - firstReads.get(fragment.hashCode(), _ -> count) >= MIN_VERSION_COUNT;
+        return (isRecurring ? RECURRING_WEIGHT : NEW_WEIGHT) * (WorkerPool.getPriority().isInteractive() ? 1 : BURST_FACTOR);
     }
 }

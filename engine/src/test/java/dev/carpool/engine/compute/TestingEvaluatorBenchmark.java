@@ -217,8 +217,7 @@ public final class TestingEvaluatorBenchmark {
             answers.addAll(runReads(
                     reads.stream()
                             .filter(read -> read.second() / VERSION_INTERVAL_S == step)
-                            .toList(),
-                    clientCount));
+                            .toList(), clientCount, durationSeconds == 0));
         }
         if (durationSeconds > 0) {
             startSecond += durationSeconds;
@@ -272,7 +271,7 @@ public final class TestingEvaluatorBenchmark {
         }
     }
 
-    private List<Answer> runReads(List<Read> reads, int clientCount) {
+    private List<Answer> runReads(List<Read> reads, int clientCount, boolean isBurst) {
         ThreadMXBean threads = ManagementFactory.getThreadMXBean();
         long startNanos = threads.getCurrentThreadCpuTime();
         Iterator<Request> requests =
@@ -286,7 +285,7 @@ public final class TestingEvaluatorBenchmark {
             long submitNanos = System.nanoTime();
             pending.add(CompletableFuture.supplyAsync(
                             () -> WorkerPool.callWithPriority(
-                                    new WorkerPool.Priority(false, submitNanos, 0),
+                                    new WorkerPool.Priority(!isBurst, submitNanos, 0),
                                     () -> new WorkOwner(USER).call(() -> runRead(read, request, submitNanos))),
                             Thread::startVirtualThread)
                     .whenComplete((_, _) -> clients.release()));
