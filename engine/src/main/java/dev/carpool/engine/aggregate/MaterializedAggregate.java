@@ -256,8 +256,10 @@ public final class MaterializedAggregate implements Sized {
         // The parts count by their size, since a date with few rows has a far greater ratio.
         double heldRowCount = Revision.countRows(revisions.getFirst().pieces()) + 1.0;
         double addedRowCount = Revision.countRows(built.pieces()) + 1.0;
-        rowsPerSourceRow = (heldRowCount + addedRowCount) / (heldRowCount / rowsPerSourceRow + addedRowCount / sizeRatio);
-        Inputs inputs = getInputs.apply(Math.max(built.version(), revisions.getFirst().version()));
+        rowsPerSourceRow =
+                (heldRowCount + addedRowCount) / (heldRowCount / rowsPerSourceRow + addedRowCount / sizeRatio);
+        Inputs inputs =
+                getInputs.apply(Math.max(built.version(), revisions.getFirst().version()));
         if (!format.canLookUp(inputs.getReferences())) {
             throw new UnsupportedAggregationException(
                     "The reference tables are not held at version=" + inputs.version());

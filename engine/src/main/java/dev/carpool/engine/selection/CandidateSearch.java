@@ -46,13 +46,19 @@ final class CandidateSearch {
     /** The same if it looks up a column that changes, so that it is compiled and corrected for each change. */
     private static final double COST_PER_CORRECTED_AGGREGATE = 400_000_000;
 
+    /** For each row of the table, counting the values of all moved keys again during half an hour. */
+    private static final double RECOUNT_COST_PER_ROW = 80;
+
     static final double MAX_ROWS_PER_SOURCE_ROW = 0.15;
 
     /** The engine merges rows whose keys fit 62 bits, of which the date and the values that a sample lacks take some. */
     private static final double MAX_KEY_COUNT = 0x1p54;
 
     /** A dimension that adds at most this share of rows is added without any saving, for the queries to come. */
-    private static final double FREE_GROWTH = 1.1;
+    private static final double FREE_GROWTH = 1.4;
+
+    /** So is any dimension up to this ratio, since reading the table dominates the build, and a coarser aggregate is cheap to derive. */
+    private static final double FREE_ROWS_PER_SOURCE_ROW = 0.003;
 
     private static final int MAX_MERGED_SHAPE_COUNT = 48;
     private static final int MAX_WIDENED_START_COUNT = 2;
@@ -173,11 +179,14 @@ final class CandidateSearch {
                 candidate.rowsPerSourceRow());
     }
 
-    private double getMaintenanceCost(Shape shape) {
-        boolean isCorrected = ReferenceVersions.of(
-                        shape.streamExpressions(), table.context().references())
+    /** Returns whether a shape looks up a column that has lately changed. */
+    private boolean isCorrected(Shape shape) {
+        return ReferenceVersions.of(shape.streamExpressions(), table.context().references())
                 .hasChangeAfter(recentVersion);
-        return isCorrected ? COST_PER_CORRECTED_AGGREGATE : COST_PER_AGGREGATE;
+    }
+
+    private double getMaintenanceCost(Shape shape) {
+        return isCorrected(shape) ? COST_PER_CORRECTED_AGGREGATE : COST_PER_AGGREGATE;
     }
 
     /** A moved key is likely to hold some minimum or maximum on every date, so those are stored without lookups. */
@@ -209,7 +218,7 @@ final class CandidateSearch {
         return best;
     }
 
-    /** Adds the common sums, and the common dimensions that the others almost determine. */
+    /** Adds the common sums, and the common dimensions that add few rows. */
     private Proposal addCommonElements(Proposal proposal) {
         Demand.Candidate candidate = proposal.candidate();
         if (candidate.shape().countsDistinct()) {
@@ -224,14 +233,25 @@ final class CandidateSearch {
                         listCommonElements(shape -> shape.dimensions().stream())
                                 .map(dimension -> new Shape(Set.of(dimension), Set.of())))
                 .toList();
+        List<MaterializedAggregate> ancestors = listAncestors(candidate);
+        boolean readsTable = !hasDates(ancestors.stream(), proposal.dates());
+        double maxRatio =
+                Math.max(FREE_GROWTH * candidate.rowsPerSourceRow(), readsTable ? FREE_ROWS_PER_SOURCE_ROW : 0);
         Demand.Candidate best = candidate;
         for (Shape addition : additions) {
             Shape union = best.shape().union(addition);
-            if (!best.shape().covers(addition)
-                    && getMaintenanceCost(union) == getMaintenanceCost(candidate.shape())
+            // An addition that no ancestor has would turn a cheap build into a scan of the table.
+            boolean isDerivable = readsTable
+                    || hasDates(
+                            ancestors.stream()
+                                    .filter(ancestor -> ancestor.getShape().covers(union)),
+                            proposal.dates());
+            if (isDerivable
+                    && !best.shape().covers(addition)
+                    && isCorrected(union) == isCorrected(candidate.shape())
                     && shard.getReadableDates(getColumnNames(union)).containsAll(proposal.dates())) {
                 best = estimateCandidate(union, candidate.hasSiteKey(), candidate.periodLength())
-                        .filter(wider -> wider.rowsPerSourceRow() <= FREE_GROWTH * candidate.rowsPerSourceRow())
+                        .filter(wider -> wider.rowsPerSourceRow() <= maxRatio)
                         .orElse(best);
             }
         }
@@ -301,6 +321,20 @@ final class CandidateSearch {
                 && other.getSiteIds().equals(shard.getSiteIds());
     }
 
+    private List<MaterializedAggregate> listAncestors(Demand.Candidate candidate) {
+        return aggregates.stream()
+                .filter(other -> other.getSiteIds().equals(shard.getSiteIds())
+                        && Demand.Candidate.of(other).isFineEnough(candidate.hasSiteKey(), candidate.periodLength())
+                        && other.getShape().covers(candidate.shape()))
+                .toList();
+    }
+
+    private static boolean hasDates(Stream<MaterializedAggregate> aggregates, IntRanges dates) {
+        return IntRanges.unionAll(
+                        aggregates.map(MaterializedAggregate::getDates).toList())
+                .containsAll(dates);
+    }
+
     private boolean isComputable(Shape shape) {
         return shard.getReadableDates(getColumnNames(shape)).intersects(seedDates) && shape.canLookUp(table.context());
     }
@@ -314,11 +348,7 @@ final class CandidateSearch {
                         savingsByPeriod.merge(Periods.getPeriod(date, length), savings, Double::sum));
         IntRanges available = shard.getReadableDates(getColumnNames(candidate.shape()))
                 .subtract(existing == null ? IntRanges.EMPTY : existing.getDates());
-        List<MaterializedAggregate> ancestors = aggregates.stream()
-                .filter(other -> other.getSiteIds().equals(shard.getSiteIds())
-                        && Demand.Candidate.of(other).isFineEnough(candidate.hasSiteKey(), candidate.periodLength())
-                        && other.getShape().covers(candidate.shape()))
-                .toList();
+        List<MaterializedAggregate> ancestors = listAncestors(candidate);
         long keyColumnCount = candidate.shape().dimensions().stream()
                 .flatMap(Expressions::streamColumns)
                 .distinct()
@@ -327,6 +357,8 @@ final class CandidateSearch {
                 + BUILD_COST_PER_INPUT_VALUE
                         * (double)
                                 (keyColumnCount + candidate.shape().measures().size());
+        double recountCost =
+                (candidate.shape().countsDistinct() && isCorrected(candidate.shape())) ? RECOUNT_COST_PER_ROW : 0;
         IntRanges dates = IntRanges.EMPTY;
         double totalSavings = 0;
         double totalGain = 0;
@@ -344,7 +376,10 @@ final class CandidateSearch {
             double savings = repeatCount * entry.getValue();
             double gain = savings
                     - BUILD_COST_PER_PERIOD
-                    - rowCount * (inputRatio * inputRowCost + candidate.rowsPerSourceRow() * BUILD_COST_PER_OUTPUT_ROW);
+                    - rowCount
+                            * (recountCost
+                                    + inputRatio * inputRowCost
+                                    + candidate.rowsPerSourceRow() * BUILD_COST_PER_OUTPUT_ROW);
             if (rowCount > 0) {
                 bestSavings = gain > bestGain ? savings : bestSavings;
                 bestGain = Math.max(bestGain, gain);

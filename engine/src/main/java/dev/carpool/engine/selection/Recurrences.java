@@ -1,9 +1,9 @@
 package dev.carpool.engine.selection;
 
-import dev.carpool.engine.compute.WorkerPool;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.engine.compute.WorkerPool;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -20,6 +20,7 @@ public final class Recurrences {
 
     /** A read in a burst delays the reads behind it, whereas builds and other reads use idle workers. */
     private static final double BURST_FACTOR = 3;
+
     private static final int MAX_FRAGMENT_COUNT = 50_000;
 
     private final AtomicLong versionCount = new AtomicLong();
@@ -39,6 +40,7 @@ public final class Recurrences {
     public double weighRead(AggregateDefinition fragment) {
         long count = versionCount.get();
         boolean isRecurring = count - firstReads.get(fragment.hashCode(), _ -> count) >= MIN_VERSION_COUNT;
-        return (isRecurring ? RECURRING_WEIGHT : NEW_WEIGHT) * (WorkerPool.getPriority().isInteractive() ? 1 : BURST_FACTOR);
+        return (isRecurring ? RECURRING_WEIGHT : NEW_WEIGHT)
+                * (WorkerPool.getPriority().isInteractive() ? 1 : BURST_FACTOR);
     }
 }

@@ -217,7 +217,9 @@ public final class TestingEvaluatorBenchmark {
             answers.addAll(runReads(
                     reads.stream()
                             .filter(read -> read.second() / VERSION_INTERVAL_S == step)
-                            .toList(), clientCount, durationSeconds == 0));
+                            .toList(),
+                    clientCount,
+                    durationSeconds == 0));
         }
         if (durationSeconds > 0) {
             startSecond += durationSeconds;
