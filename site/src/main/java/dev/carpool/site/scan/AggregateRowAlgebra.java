@@ -6,7 +6,6 @@ import dev.carpool.core.aggregate.Measure.Kind;
 import dev.carpool.core.expression.Expression.Column;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -52,31 +51,21 @@ final class AggregateRowAlgebra {
      * aggregate rows.
      */
     String getDiffSql(String oldSql, String newSql) {
-        return combineOperands(
-                List.of(oldSql, newSql),
-                value -> definition.isAdditive() ? value.getSql(1) + " - " + value.getSql(0) : value.getSql(1),
-                values.stream()
-                        .map(value -> value.getIdentitySql(0) + " IS DISTINCT FROM " + value.getIdentitySql(1))
-                        .collect(Collectors.joining(" OR ")));
-    }
-
-    private String combineOperands(List<String> operands, Function<Value, String> valueSql, String havingSql) {
         Stream<String> outputs = values.stream()
                 .map(value -> "CAST(%s AS %s) AS %s"
                         .formatted(
-                                valueSql.apply(value),
+                                definition.isAdditive() ? value.getSql(1) + " - " + value.getSql(0) : value.getSql(1),
                                 value.column().type().getDuckDbType(),
                                 value.column().name()));
-        return "SELECT %s FROM (%s) AS c GROUP BY (%s) HAVING %s"
-                .formatted(
+        return """
+                SELECT %s FROM (SELECT *, 0 AS operand FROM (%s) UNION ALL SELECT *, 1 AS operand FROM (%s)) AS c
+                GROUP BY (%s) HAVING %s""".formatted(
                         Stream.concat(keys.stream().map(Column::name), outputs).collect(Collectors.joining(", ")),
-                        IntStream.range(0, operands.size())
-                                .mapToObj(index ->
-                                        "SELECT *, %d AS operand FROM (%s)".formatted(index, operands.get(index)))
-                                .collect(Collectors.joining(" UNION ALL ")),
-                        keys.stream()
-                                .map(key -> key.type().toGroupingSql(key.name()))
-                                .collect(Collectors.joining(", ")),
-                        havingSql);
+                        oldSql,
+                        newSql,
+                        keys.stream().map(key -> key.type().toGroupingSql(key.name())).collect(Collectors.joining(", ")),
+                        values.stream()
+                                .map(value -> value.getIdentitySql(0) + " IS DISTINCT FROM " + value.getIdentitySql(1))
+                                .collect(Collectors.joining(" OR ")));
     }
 }

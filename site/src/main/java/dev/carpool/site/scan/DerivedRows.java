@@ -23,8 +23,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Computes the first aggregation of a derived source from a base aggregate. A source that is one aggregate gets its
- * output rows, and one that only sums some columns gets partial sums in the shape of its table's rows. The relations
+ * Computes the first aggregation of a derived source in the engine. A source that is one aggregate gets its output rows.
+ * One that only sums some columns gets a base aggregate's partial sums, in the shape of its table's rows. The relations
  * stay readable until it is closed.
  */
 final class DerivedRows implements AutoCloseable {
@@ -72,7 +72,7 @@ final class DerivedRows implements AutoCloseable {
     /** Returns a relation with the columns that the source reads of its dated table, if the engine can sum them. */
     Optional<String> findRowsSql(ScanInputs inputs, long version, IntRanges dates) {
         return findDefinition(inputs.definition().source(), inputs.catalog())
-                .flatMap(definition -> computeAggregateRows(inputs, definition, version, dates)
+                .flatMap(definition -> computeAggregateRows(inputs, definition, version, dates, false)
                         .map(aggregateRows -> openRelation(inputs, definition, aggregateRows)));
     }
 
@@ -85,7 +85,8 @@ final class DerivedRows implements AutoCloseable {
                         .equals(grouping.definition().source().findDatedTable())) {
             return Optional.empty();
         }
-        return computeAggregateRows(inputs, grouping.definition(), version, dates)
+        // A source that suits the engine gets here only after the engine has failed on its rows.
+        return computeAggregateRows(inputs, grouping.definition(), version, dates, !SegmentInputs.suitsEngine(derived))
                 .map(aggregateRows -> {
                     LookupJoins joins = inputs.createJoins(version);
                     String outputsSql = IntStream.range(0, derived.columns().size())
@@ -107,11 +108,12 @@ final class DerivedRows implements AutoCloseable {
         scans.forEach(ChunkScan::close);
     }
 
+    /** Without {@code mayReadRows}, it returns nothing unless a base aggregate covers the definition. */
     private Optional<List<ColumnBatch>> computeAggregateRows(
-            ScanInputs inputs, AggregateDefinition definition, long version, IntRanges dates) {
+            ScanInputs inputs, AggregateDefinition definition, long version, IntRanges dates, boolean mayReadRows) {
         SegmentScan.Input input = segmentInputs
                 .openInput(inputs.withDefinition(definition), task)
-                .filter(opened -> opened.match() != null && opened.hasDates(dates))
+                .filter(opened -> (mayReadRows || opened.match() != null) && opened.hasDates(dates))
                 .orElse(null);
         if (input == null) {
             return Optional.empty();

@@ -227,6 +227,6 @@ final class StepPlanner {
     }
 
     private static void countRows(SiteRows rows) {
-        SCANNED_ROWS.increment((double) SegmentedTable.countRows(rows.segments(), rows.dates()));
+        SCANNED_ROWS.increment((double) rows.countRows());
     }
 }

@@ -1,5 +1,6 @@
 package dev.carpool.site.segment;
 
+import dev.carpool.engine.compute.SiteRows;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.AggregateRows;
@@ -88,7 +89,7 @@ record PeriodBuilder(ColumnAggregator aggregator, Catalog catalog, SegmentedTabl
     }
 
     private Optional<Segment> sumDates(AggregateDefinition definition, List<Segment> segments, IntRanges dates) {
-        long inputCount = SegmentedTable.countRows(segments, dates);
+        long inputCount = new SiteRows(segments, null, dates).countRows();
         if (inputCount < limits.minPeriodRows()) {
             return Optional.empty();
         }

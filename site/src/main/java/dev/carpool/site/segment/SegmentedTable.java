@@ -152,24 +152,14 @@ public final class SegmentedTable {
 
     /** Counts the rows of the partitions on some dates, without the changes. */
     public long countRows(IntRanges selectedDates) {
-        return countRows(listSegments(selectedDates), selectedDates);
-    }
-
-    public static long countRows(List<Segment> segments, IntRanges selectedDates) {
-        return streamDateRuns(segments)
-                .mapToLong(runs -> runs.countRows(selectedDates))
-                .sum();
+        return new SiteRows(listSegments(selectedDates), null, selectedDates).countRows();
     }
 
     /** Returns the dates of the rows of some segments. */
     public static IntRanges getRowDates(List<Segment> segments) {
-        return IntRanges.from(streamDateRuns(segments)
+        return IntRanges.from(segments.stream()
+                .flatMap(segment -> IntStream.range(0, segment.getBlockCount()).mapToObj(segment::getDateRuns))
                 .flatMapToInt(runs -> IntStream.range(0, runs.getRunCount()).map(runs::getDate)));
-    }
-
-    private static Stream<DateRuns> streamDateRuns(List<Segment> segments) {
-        return segments.stream()
-                .flatMap(segment -> IntStream.range(0, segment.getBlockCount()).mapToObj(segment::getDateRuns));
     }
 
     ChangeLog getLog() {

@@ -164,6 +164,36 @@ class SiteScannerTest {
         assertThat(tasks).allMatch(task -> task.route.estimatedNanos() < 10_015_000);
     }
 
+    @Test
+    void subqueryWithoutABaseAggregateReadsTheSegmentsRows() {
+        site.runMaintenance();
+        AggregateDefinition byAmount =
+                new AggregateDefinition(TestingScanSite.SALES, List.of(), List.of(TestingScanSite.AMOUNT), List.of());
+        Column lineCount = new Column("line_count", SqlType.BIGINT);
+        Source amounts = new Source.Derived(
+                "SELECT count(*) FROM \"sales\" GROUP BY amount",
+                List.of(lineCount),
+                Map.of("sales", List.of("amount", "sale_date")),
+                new Source.DatedInput("sales", List.of()),
+                Long.MAX_VALUE,
+                new Source.Structure(
+                        new Source.Grouping(byAmount, List.of(), List.of(AggregateRows.ROW_COUNT)), List.of()));
+        AggregateDefinition histogram = new AggregateDefinition(amounts, List.of(), List.of(lineCount), List.of());
+        long version = site.commitChanges(100);
+        List<Task> tasks = List.of(
+                site.createTask(histogram, IntRanges.of(1, 4), 0, version),
+                site.createTask(histogram, IntRanges.of(100), 0, version),
+                site.createTask(histogram, IntRanges.ALL, 1, version));
+        SimpleMeterRegistry registry = new SimpleMeterRegistry();
+        Metrics.addRegistry(registry);
+
+        site.runTasks(tasks);
+
+        Metrics.removeRegistry(registry);
+        tasks.forEach(site::verifyAggregateRows);
+        assertThat(registry.counter("carpool.site.scan.rows").count()).isGreaterThan(1000);
+    }
+
     /** The last interval splits a receipt across two dates, so the aggregate rows of single dates no longer add up. */
     @Test
     void diffsOfAPerReceiptSubqueryEqualSqlWhileTheDateIsProvenAndAfterwards() {
