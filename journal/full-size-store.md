@@ -56,3 +56,30 @@ A run of 390 s in real time at 3a814aa0, with nothing else started on its cores,
 - A prototype that built only the latest dates gave the undated `stock` table two partitions with all rows each. The oracle found the doubled rows in a later run on those files. That code was never committed.
 - The page cache was not limited. With 4 GiB, a scan of all rows reads its columns from the disk.
 - The store of 2 billion rows needs about 80 GB and an hour, which were not available.
+
+## The page cache
+
+The store was generated, imported and built again: 7, 9 and 19 minutes on two cores. Each run restarted the store with none of its files cached, emptied the hub, and replayed the first
+minutes of `dashboards` at 12,000 queries an hour, with the second burst moved forward. The hub shared its two cores with the coordinator, the warehouse and the client, at a load average of 140 to 300.
+The oracle agreed with the 288 answers that it compared, out of all five runs. None of them spans a year.
+
+| Change | Gain by itself | Cost |
+| --- | --- | --- |
+| A segment's page is requested from the disk on its first use | Two bursts in 80 s read 1.2 GB instead of 2.3 | One `madvise` and a set entry for each page used |
+| A restart parses each distinct column type once | 0.5 CPU-s; the first answer after 7.3 s instead of 7.9 | |
+
+A page fault reads the device's read-ahead window, here 8 MiB, so a scan of two columns read all thirteen. The roofline of those bursts is their billion rows at about 1 byte each, which is what they now read.
+
+| Run | First burst, p99 | Second burst, p99 | First answer after the restart | Read from the disk, with the restart |
+| --- | --- | --- | --- | --- |
+| Before, with a new coordinator | 31 s | 6.6 s | (The store had no commit, so it warmed up first.) | 2.5 GB |
+| Before | 15.0 s | 4.3 s | 7.9 s | 3.0 GB |
+| After | 14.1 s | 3.3 s | 7.3 s | 1.8 GB |
+| A later build, with a new coordinator | 19.1 s | 5.1 s | 6.4 s | 1.4 GB |
+| That build, for 200 s | 12.9 s | 5.4 s | 6.8 s | 2.3 GB |
+
+- **Memory.** No control group was available, so no limit was enforced. The last run had 1.2 GiB of anonymous memory and read 2.2 GiB, so a limit of 4 GiB would have evicted nothing in those 200 s. An hour reads more.
+- **Between bursts**, the last run had a p99 of 1.0 s from its 20th second until the second burst, and 3.5 s over all. The slow ones arrive during a burst of the same user, and wait with it.
+- **The hub is the limit of a later burst here.** It took 62 CPU-s of that run and the store 52, and it had well under two cores. A quarter of its time was C2, in a new process.
+- **The warm-up ends 22 s after the restart**, and takes 22 of the start's 30 CPU-s. So two cores cannot finish it in 10 s. It pauses for queries.
+- The store of 2 billion rows was again not measured: it needs 65 GB, and 15 were free.

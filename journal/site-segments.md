@@ -74,3 +74,20 @@ hub, the coordinator and the client shared two others. [A store of 1.1 billion r
 - A round that rebuilt each changed date until none was left never reached the older dates under steady writes.
 - A site's aggregates are chosen from the schema and a sample. It does not add any for its workload, as a hub does.
 - Adding a column builds the table's segments again.
+
+## What a site shares with a hub
+
+An audit compared `site.scan` and `site.segment`, 6,000 lines, with the engine. Both roles use the same segment format and files (`storage.segment`), table and change log (`TableReplica`, `ChangeLog`),
+evaluator, column cache, matching of aggregates (`Rollup`), and diffs from changed rows and moved keys (`DifferenceScan`). A search for repeated lines and for unused methods found none in those packages.
+By reading, it found a second row count, a general combiner with one caller, and subqueries that read DuckDB although the engine computes them. Those are gone.
+
+**The aggregates' maintenance remains two mechanisms**, which is less than the design asks for. The reasons are arguments; no merged version was built or measured.
+
+| A site's | Resembles a hub's | Why it stays |
+| --- | --- | --- |
+| Base aggregates and periods | `MaterializedAggregate` | They are files, 9 GB at a full-size store with a heap of 1 GiB, and are ready before the first query. A hub's are on the heap, and follow its workload. They also hold no reference data and are never revised: a scan adds the log. |
+| `BaseAggregateSelector` | `AggregateSelector` | It has only the schema and a sample, since a cold burst precedes any demand. |
+| `TableMaintenance` | `Compaction` | It reads partitions from the system of record, which also repairs damage and a log overflow. Its log has a hard limit, so it counts gross changes, where a hub counts net ones. |
+| `DiffScan`, `ChangeProbe`, `AggregateRowCache` | `Maintenance` | They produce a minimal diff for a link, also for extremes and distinct counts, where a hub may drop a period and scan again. |
+| `AffectedRows`, `AggregateRowAlgebra` | `DifferenceScan` | They are its SQL form for dates without segments, as in the 20 minutes after an import. Without them, a moved product would cost two full scans for each retained aggregate. |
+| `AggregateRowBatches.mergeKeys` | `AggregateRowMerge` | It merges decoded, signed rows without a plan or a dictionary. This is the closest duplicate, at 50 lines. |

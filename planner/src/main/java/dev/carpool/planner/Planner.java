@@ -98,7 +98,7 @@ public final class Planner {
     /**
      * Returns a valid plan, however small the budget. A fragment without sites or dates gets a shared aggregate like any other.
      *
-     * @param budget the time for the search for shared aggregates, which starts once every fragment has its own
+     * @param budget the CPU time for the search for shared aggregates, which starts once every fragment has its own
      */
     public WindowPlan plan(List<QueryDemand> queries, ClusterView view, Duration budget) {
         applyView(view);
@@ -120,8 +120,7 @@ public final class Planner {
             queryRequests.add(inputs);
         }
 
-        long deadlineNanos = System.nanoTime() + budget.toNanos();
-        List<RequestGroup> groups = search.search(requests, view, () -> System.nanoTime() - deadlineNanos > 0);
+        List<RequestGroup> groups = search.search(requests, view, SearchDeadline.start(budget)::isExpired);
         Set<Long> reducibleIds = queries.stream()
                 .filter(QueryDemand::isReducible)
                 .map(QueryDemand::queryId)

@@ -2,7 +2,6 @@ package dev.carpool.coordinator.schedule;
 
 import dev.carpool.coordinator.loop.EventLoop;
 import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
-import dev.carpool.core.CpuStarvation;
 import dev.carpool.core.SharingMode;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Slice;
@@ -168,8 +167,7 @@ final class PlannerQueue {
         if (queries.isEmpty()) {
             return new Result(decisions, Optional.empty());
         }
-        // A search that a lack of CPU time ends early multiplies the scans, and so the CPU time of the whole cluster.
-        Duration budget = options.planningBudget().multipliedBy(CpuStarvation.getFactor());
+        Duration budget = options.planningBudget();
         return new Result(
                 decisions,
                 Optional.of(isPlanOnly ? planner.explain(queries, view, budget) : planner.plan(queries, view, budget)));

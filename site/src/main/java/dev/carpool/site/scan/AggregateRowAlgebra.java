@@ -60,12 +60,12 @@ final class AggregateRowAlgebra {
         return """
                 SELECT %s FROM (SELECT *, 0 AS operand FROM (%s) UNION ALL SELECT *, 1 AS operand FROM (%s)) AS c
                 GROUP BY (%s) HAVING %s""".formatted(
-                        Stream.concat(keys.stream().map(Column::name), outputs).collect(Collectors.joining(", ")),
-                        oldSql,
-                        newSql,
-                        keys.stream().map(key -> key.type().toGroupingSql(key.name())).collect(Collectors.joining(", ")),
-                        values.stream()
-                                .map(value -> value.getIdentitySql(0) + " IS DISTINCT FROM " + value.getIdentitySql(1))
-                                .collect(Collectors.joining(" OR ")));
+                Stream.concat(keys.stream().map(Column::name), outputs).collect(Collectors.joining(", ")),
+                oldSql,
+                newSql,
+                keys.stream().map(key -> key.type().toGroupingSql(key.name())).collect(Collectors.joining(", ")),
+                values.stream()
+                        .map(value -> value.getIdentitySql(0) + " IS DISTINCT FROM " + value.getIdentitySql(1))
+                        .collect(Collectors.joining(" OR ")));
     }
 }

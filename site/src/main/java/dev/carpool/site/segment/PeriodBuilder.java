@@ -1,6 +1,5 @@
 package dev.carpool.site.segment;
 
-import dev.carpool.engine.compute.SiteRows;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.AggregateRows;
@@ -10,6 +9,7 @@ import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.engine.compute.SiteRows;
 import dev.carpool.storage.columnar.Aggregation;
 import dev.carpool.storage.columnar.ColumnAggregator;
 import dev.carpool.storage.columnar.UnsupportedAggregationException;
