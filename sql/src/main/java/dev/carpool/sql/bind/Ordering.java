@@ -89,7 +89,8 @@ record Ordering(QueryBinder queries, Query query, @Nullable Scope outer) {
             throw fail(SYNTAX_ERROR, "WITH TIES cannot be specified without ORDER BY clause");
         }
         Stage stage = new Stage(false);
-        Expression offset = coalesce(List.of(bindRowCount(query.offset(), "OFFSET", stage), literal(0)));
+        Expression offset =
+                coalesce(List.of(bindRowCount(query.offset(), "OFFSET", stage), Literals.of(0L, SqlType.BIGINT)));
         Expression limit = bindRowCount(query.limit(), "LIMIT", stage);
         List<SortKey> allKeys = Predicates.concat(keys, tieBreakers);
         List<SortKey> sortKeys = Comparisons.toKeys(allKeys);

@@ -9,6 +9,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.storage.InterruptibleFunctions;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.locks.ReentrantLock;
@@ -20,6 +21,7 @@ import java.util.function.Supplier;
  */
 public final class EvaluationBudget {
     private static final ScopedValue<EvaluationBudget> CURRENT = ScopedValue.newInstance();
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final long MAX_CALL_BYTES = Runtime.getRuntime().maxMemory() / 3;
     private static final long MAX_CONCURRENT_CALL_BYTES = MAX_CALL_BYTES / 32;
     private static final ReentrantLock LARGE_CALL_LOCK = new ReentrantLock(true);
@@ -91,7 +93,7 @@ public final class EvaluationBudget {
 
     /** Returns the CPU time of the calling thread. A virtual thread has no CPU clock, and uses the wall clock. */
     public static long readCpuNanos() {
-        long cpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        long cpuNanos = THREADS.getCurrentThreadCpuTime();
         return cpuNanos >= 0 ? cpuNanos : System.nanoTime();
     }
 
