@@ -106,3 +106,39 @@ So `WarmUp` stays. Testing each attribute once for each candidate, and estimatin
 plan, and no gain that was measurable at a load average of 70. The same holds for skipping the join placement of fragments
 whose columns are held: 2,000 such queries take 0.2 to 0.35 s in a new planner either way. A window of such fragments no longer
 rebuilds the index of retained aggregates.
+
+## Fewer scans
+
+At 640 sites a store took 21 CPU-s in the first minute. Its machine was saturated for the first 30 s, at about 14 CPU-s a store; the rest came later, with diffs and column copies. Two of three sampled hubs were saturated too, with a third of their time stolen.
+At 32 stores with all templates and commits, the mean was 11.8, and a median store's profile had 9.3:
+
+| Compilers | Scans and their plans | DuckDB and reference columns | Encoding | Collector | Columns | Requests, TLS and other code |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1.7 | 2.0 | 1.0 | 0.8 | 0.8 | 0.2 | 2.8 |
+
+Diffs and building segments were under 0.1. The roofline is 0.2 s for 150 million rows, plus 0.8 s of arithmetic coding. Nothing stands out, so the number of scans was the first target.
+
+The test bed was `bench-shard` with 5 stores on four cores, where the coordinator lacks CPU time as a new one does at scale. Each row is one run with checked answers, during a build on the same machine. Equal runs differ by up to 15% in CPU time.
+
+| Build | Transfers | Aggregates, MB | CPU-s: sites, hub | p99, s |
+| --- | --- | --- | --- | --- |
+| With the warm-up below | 7,089 | 5.4 | 91, 48 | 58 |
+| And [a price for each transfer](window-search.md#the-price-of-a-transfer) | 6,594 | 5.5 | 84, 42 | 51 |
+| Longer windows while the sites are busy, without that price | 7,441 | 5.0 | 87, 48 | 53 |
+| Both | 7,316 | 4.9 | 85, 42 | 46 |
+| Both, and the search's budget in CPU time (92b74119) | 4,625 | 6.3 | 71, 37 | 39 |
+
+- **The deadline was the cause, and I found it last.** The planner's thread shared its cores with the compilation of the burst, so its 700 ms ended before it had shared much. Scaling the budget by the starvation factor did nothing, since a process's waits for its own threads do not count.
+  The price and the longer windows show no gain above the noise without that fix. Their gains with it were not isolated in a cluster. The last build also has other changes of those minutes.
+- **It costs bytes:** 1.0 to 1.4 MB more aggregates, although the simulation estimated fewer. That is about 1% of these stores' columns. The longest search took 6.7 s instead of 3, and delays other cold queries.
+- **The warm-up now takes a request's path**, starts at 2 million rows, and measures every table's column costs. Alone on one core, a median store went from 9.7 to 7.6 CPU-s under a profiler, on a machine that was 7% faster and with 15% fewer scans. So it gains about a tenth. It costs 3 CPU-s at the start.
+- **Subqueries without a base aggregate** now read the segments' rows instead of DuckDB. All SQL scans had taken 0.4 s at the largest store; the gain was not measured.
+
+Alone on one core, without commits or checked answers, that median store took 7.1 CPU-s and the largest 11 to 15.5. **The target of 5 is still missed.**
+
+What failed:
+
+- *Huge pages and `MaxTenuringThreshold=1`.* Page faults fell from 198,000 to 37,000, with the same system and collector time.
+- *C2 without uncommon traps*, so that the warm-up's code stays valid. No gain: three quarters of the methods that a burst compiles are new.
+- *Less inlining at a hub of 8 cores* was not tried. C2 takes 36 of its 145 CPU-s in the cold burst, a third of it probably for the codec, but under 2 in a third burst, which the limit would slow.
+- A store alone in its chain is no model of one among 32: every query reads it, so it had twice the scans.

@@ -65,3 +65,21 @@ windows, the worst is 1.009 times the optimum, and the test asserts 1.1.
 
 In `CostModelAccuracyTest`, the uncalibrated estimates total within 5% of the encoded bytes, and single transfers are
 estimated at 0.2 to 3 times their size.
+
+## The price of a transfer
+
+A cold burst at 32 stores had 23,000 transfers. At one store, half were under 60 bytes, and each cost the site and the hub about 5 ms. The planner priced one at its 60 bytes of framing.
+These are `simulate`'s estimates for that burst with all templates, as three windows and with equal stores. Without a search it has 30,800 transfers and 74 MB.
+
+| Bytes for each site of a transfer; for each row | Transfers | MB |
+| --- | --- | --- |
+| 0; 0.0005 | 21,000 | 70.6 |
+| 1,000; 0.0002 | 15,400 | 66.9 |
+| **At most 2,000 and the window's mean size; 0.0005** | 14,100 | 67.4 |
+| 3,000; 0.0005 | 12,500 | 71.1 |
+| 6,000; 0.0005 | 10,400 | 73.6 |
+| 10,000; 0.001 | 9,400 | 83.5 |
+
+Bytes first fall, because the wider transfers of one window serve the next. Encoding costs a site about 1.2 µs a byte, so a higher price would gain little CPU time.
+The price rises from 100 to 300 fragments that are unserved or in flight, so smaller windows still minimize bytes. Its limit by the mean size keeps a burst of tiny results within twice its estimated push-down.
+The roofline is one window: with unequal stores, it had 14,000 transfers without the price, and 7,400 at 3,000 bytes for 11% more bytes. [The cold burst](cold-burst.md#fewer-scans) has the measured runs, in which bytes did rise.
