@@ -68,7 +68,7 @@ The oracle agreed with the 288 answers that it compared, out of all five runs. N
 | A segment's page is requested from the disk on its first use | Two bursts in 80 s read 1.2 GB instead of 2.3 | One `madvise` and a set entry for each page used |
 | A restart parses each distinct column type once | 0.5 CPU-s; the first answer after 7.3 s instead of 7.9 | |
 
-A page fault reads the device's read-ahead window, here 8 MiB, so a scan of two columns read all thirteen. The roofline of those bursts is their billion rows at about 1 byte each, which is what they now read.
+A page fault reads the device's read-ahead window, here 8 MiB, which is most of a partition's file, with all of its columns. The roofline is the bytes of the pages that the scans use. They were not counted; the reads now equal about 1.3 bytes for each scanned row.
 
 | Run | First burst, p99 | Second burst, p99 | First answer after the restart | Read from the disk, with the restart |
 | --- | --- | --- | --- | --- |
