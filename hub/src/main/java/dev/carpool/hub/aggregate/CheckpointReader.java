@@ -85,9 +85,7 @@ public final class CheckpointReader {
         long version = held.getCheckpointVersion();
         List<Object> key = List.of(sharedAggregate.slice().definition(), fragment);
         if (addRead(key, version)) {
-            CompletableFuture<?> read = BlockingTasks.startTask(
-                            () -> readSites(sharedAggregate, fragment, version).join())
-                    .handle((_, _) -> true);
+            CompletableFuture<?> read = readerFactory.startBackgroundRead(sites, sharedAggregate.slice().definition(), fragment, SharedAggregateReads.createForCheckpoint(version));
             runningReads.put(key, read);
             var _ = read.thenRun(() -> runningReads.remove(key, read));
         }
@@ -99,20 +97,5 @@ public final class CheckpointReader {
             startedReads.clear();
         }
         return startedReads.add(key);
-    }
-
-    private CompletableFuture<Void> readSites(SharedAggregate sharedAggregate, Slice fragment, long version) {
-        SiteInputReader reader = readerFactory.createSiteReader(
-                new SharedAggregateDemand(sharedAggregate, List.of(fragment)),
-                new ReadContext(version, List.of()),
-                SharedAggregateReads.createForCheckpoint(version),
-                true);
-        ColumnDemand demand = ColumnDemand.of(fragment.definition(), readerFactory.catalog());
-        IntRanges connectedSites =
-                fragment.sites().intersect(readerFactory.gateway().getConnectedSites());
-        return CompletableFuture.allOf(connectedSites.stream()
-                .mapToObj(siteId -> CompletableFuture.completedFuture(sites.getSite(siteId))
-                        .thenCompose(site -> reader.readSite(site, demand, fragment.dates(), true)))
-                .toArray(CompletableFuture<?>[]::new));
     }
 }

@@ -120,6 +120,14 @@ public final class ReadGroups {
             return new SharedAggregateReads(0, version, IntRanges.EMPTY, PinnedRevisions.CHECKPOINT_GROUP_ID);
         }
 
+        static SharedAggregateReads createWithoutGroup(long version) {
+            return new SharedAggregateReads(0, version, IntRanges.EMPTY, null);
+        }
+
+        long getVersion() {
+            return version;
+        }
+
         /** Records that a site was read without retained aggregate rows. */
         void addSite(int siteId) {
             if (readsBySite.putIfAbsent(siteId, Map.of()) == null) {

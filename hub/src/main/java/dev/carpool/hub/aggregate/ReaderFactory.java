@@ -1,5 +1,12 @@
 package dev.carpool.hub.aggregate;
 
+import dev.carpool.hub.store.BlockingTasks;
+import dev.carpool.core.query.WindowPlan.SharedAggregate;
+import dev.carpool.core.aggregate.ColumnDemand;
+import dev.carpool.core.aggregate.Slice;
+import dev.carpool.core.aggregate.AggregateDefinition;
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.engine.compute.FragmentEvaluator;
@@ -21,6 +28,7 @@ public record ReaderFactory(
         WorkerPool workers,
         FragmentEvaluator evaluator,
         ReadHedger hedger,
+        AggregatePrefetcher prefetcher,
         StoreClock clock,
         boolean isRetaining) {
     /** Creates a lease at version, for which deferredSites count as unavailable. */
@@ -38,6 +46,27 @@ public record ReaderFactory(
     public ShardReader.SharedAggregateLease createPastLease(
             SiteRegistry sites, SharedAggregateDemand demand, long version) {
         return createLease(sites, demand, version, SharedAggregateReads.createForCheckpoint(version), IntRanges.EMPTY);
+    }
+
+    /** Brings a fragment's connected sites to the version of {@code reads}, for no query. The future completes also after a failure. */
+    CompletableFuture<?> startBackgroundRead(
+            SiteRegistry sites, AggregateDefinition sharedAggregate, Slice fragment, SharedAggregateReads reads) {
+        SiteInputReader reader = createSiteReader(
+                new SharedAggregateDemand(
+                        new SharedAggregate(new Slice(sharedAggregate, fragment.sites(), fragment.dates()), List.of(), 0),
+                        List.of(fragment)),
+                new ReadContext(reads.getVersion(), List.of()),
+                reads,
+                true);
+        return BlockingTasks.startTask(() -> {
+                    ColumnDemand demand = ColumnDemand.of(fragment.definition(), catalog);
+                    return CompletableFuture.allOf(fragment.sites().intersect(gateway.getConnectedSites()).stream()
+                                    .mapToObj(siteId -> CompletableFuture.completedFuture(sites.getSite(siteId))
+                                            .thenCompose(site -> reader.readSite(site, demand, fragment.dates(), true)))
+                                    .toArray(CompletableFuture<?>[]::new))
+                            .join();
+                })
+                .handle((_, _) -> true);
     }
 
     SiteInputReader createSiteReader(

@@ -222,6 +222,9 @@ final class SharedAggregateReader implements ShardReader.SharedAggregateLease {
         List<byte[]> chunks = isPast || rows.isEmpty() || !aggregateRows.isEmpty()
                 ? localEvaluator.evaluateRead(columnRead, () -> false)
                 : readerFactory.hedger().evaluateRead(columnRead, localEvaluator);
+        if (!isPast && !aggregateRows.isEmpty() && readSharedAggregate.equals(sharedAggregate)) {
+            readerFactory.prefetcher().recordRead(sharedAggregate, slice, context.version());
+        }
         String source = inputs.stream().anyMatch(SiteInput::neededSite)
                 ? "site"
                 : aggregateRows.isEmpty() ? "columns" : "aggregate";

@@ -1,5 +1,6 @@
 package dev.carpool.hub.store;
 
+import dev.carpool.hub.aggregate.AggregatePrefetcher;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
@@ -122,6 +123,7 @@ public final class HubStore implements AggregateStore, AutoCloseable {
                 services.workers(),
                 services.evaluator(),
                 hedger,
+                new AggregatePrefetcher(),
                 services.clock(),
                 services.settings().isRetaining());
         this.checkpoints = new CheckpointReader(readerFactory, sites, heldVersions);
@@ -226,10 +228,13 @@ public final class HubStore implements AggregateStore, AutoCloseable {
                         .thenCompose(state -> services.workers().submit(0, () -> prepareChanges(state, version)))
                         .exceptionally(_ -> false))
                 .toArray(CompletableFuture<?>[]::new));
-        return advanced.runAfterBothAsync(
+        CompletableFuture<?> prefetched = services.settings().isRetaining()
+                ? readerFactory.prefetcher().prefetchAggregates(readerFactory, sites, siteIds, version)
+                : advanced;
+        return CompletableFuture.allOf(prefetched, advanced.runAfterBothAsync(
                 services.references().open(version).handle((_, _) -> true),
                 () -> runLogged(() -> services.evaluator().advance(sites.getReplicas(), version)),
-                Thread::startVirtualThread);
+                Thread::startVirtualThread));
     }
 
     @Override
