@@ -59,6 +59,19 @@ The cost is answers of up to 17 s while any site is silent, and 20 s instead of 
 That still misses twice the normal p99. About half of the slowest queries came 3 s after a site's return, when the common version moves; the others
 waited for their acknowledgement. Hubs that hold only aggregates gain nothing, since a query fetches its own diff and so meets the silent site. That run's p99 was 1.9 s, while builds shared its cores.
 
+### Prefetched diffs
+
+`AggregatePrefetcher` fetches a diff at the announcement if its aggregate was read in three of the last four versions. That costs at most a third more diffs of those aggregates, and two after their last read.
+A panel that refreshes less often than every 13 s gains nothing: its diff would mostly be wasted. The roofline is the normal p99.
+
+| `rolling-outage-aggregates`, one run each at a load average of 120 to 180, s | Without | With |
+| --- | --- | --- |
+| Recurring queries: normal p99; during outages | 0.53; 0.82 | 0.40; 0.47 |
+| p99 with `exclude` | 5.0 | 0.45 |
+
+The load raised the normal p99, so these ratios under 2 prove little. Both runs missed the limit of 180 s on an answer's age, with 234 and 246 s, for one of 60 panels.
+It selects stores by an attribute that the writer reassigns. An offline store had probably joined that set after the last read of its aggregate, which was not confirmed.
+
 ## Leaving sites out
 
 The excluded sites are a property of the snapshot, like its version, and not only those that the query selects. A transaction needs the whole

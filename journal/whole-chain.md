@@ -30,7 +30,7 @@ One store was paused from 2115 to 2190. At 2150.5, the hubs of the first zone we
 - **A cold burst costs a site 21 CPU-s here, and 5.9 alone on one core.** That figure has the standard templates and no commits. This one also counts the first minute's other work.
 - The slowest queries came from `pricing_shoppers`, `explore_pricing`, `explore_sourcing` and `in_transit_by_department`.
 
-Untried: shards of equal rows instead of equal site counts, sending a slow hub's part to its standby too, and materialized distinct counts.
+[slowest-hub.md](slowest-hub.md) analyses the tail and the loss of the zone.
 
 The machines were held for 25 minutes after the replay had ended, which wasted about 210 of the run's 620 core-hours.
 

@@ -6,13 +6,13 @@ import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.hub.aggregate.ReadGroups.SharedAggregateReads;
 import dev.carpool.hub.store.SiteRegistry;
-import java.util.concurrent.CompletableFuture;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Moves the retained aggregates that queries read at nearly every version to each announced one. Their diffs would be fetched
@@ -46,16 +46,26 @@ public final class AggregatePrefetcher {
         if (!intervals.isEmpty()
                 && version >= intervals.getFirst().announcedVersion()
                 && intervals.getLast().sitesByRead().size() < MAX_READS_PER_INTERVAL) {
-            intervals.getLast().sitesByRead().merge(new Read(sharedAggregate, fragment).withSites(IntRanges.EMPTY), fragment.sites(), IntRanges::union);
+            intervals
+                    .getLast()
+                    .sitesByRead()
+                    .merge(
+                            new Read(sharedAggregate, fragment).withSites(IntRanges.EMPTY),
+                            fragment.sites(),
+                            IntRanges::union);
         }
     }
 
     /** Starts the recurring reads of {@code siteIds} at an announced version. The future completes when all have ended, also in a failure. */
-    public CompletableFuture<?> prefetchAggregates(ReaderFactory readerFactory, SiteRegistry sites, IntRanges siteIds, long version) {
+    public CompletableFuture<?> prefetchAggregates(
+            ReaderFactory readerFactory, SiteRegistry sites, IntRanges siteIds, long version) {
         return CompletableFuture.allOf(startInterval(version).stream()
                 .map(read -> read.withSites(read.fragment().sites().intersect(siteIds)))
                 .map(read -> readerFactory.startBackgroundRead(
-                        sites, read.sharedAggregate(), read.fragment(), SharedAggregateReads.createWithoutGroup(version)))
+                        sites,
+                        read.sharedAggregate(),
+                        read.fragment(),
+                        SharedAggregateReads.createWithoutGroup(version)))
                 .toArray(CompletableFuture<?>[]::new));
     }
 

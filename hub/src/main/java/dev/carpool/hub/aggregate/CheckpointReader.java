@@ -2,7 +2,6 @@ package dev.carpool.hub.aggregate;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.carpool.core.IntRanges;
-import dev.carpool.core.aggregate.ColumnDemand;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.query.WindowPlan.FragmentPlan;
 import dev.carpool.core.query.WindowPlan.SharedAggregate;
@@ -10,9 +9,7 @@ import dev.carpool.hub.aggregate.ReadGroups.SharedAggregateReads;
 import dev.carpool.hub.aggregate.ShardReader.FragmentAggregateRows;
 import dev.carpool.hub.aggregate.ShardReader.SharedAggregateDemand;
 import dev.carpool.hub.aggregate.ShardReader.SharedAggregateLease;
-import dev.carpool.hub.store.BlockingTasks;
 import dev.carpool.hub.store.HeldVersions;
-import dev.carpool.hub.store.ReadContext;
 import dev.carpool.hub.store.SiteRegistry;
 import java.util.HashSet;
 import java.util.List;
@@ -85,7 +82,11 @@ public final class CheckpointReader {
         long version = held.getCheckpointVersion();
         List<Object> key = List.of(sharedAggregate.slice().definition(), fragment);
         if (addRead(key, version)) {
-            CompletableFuture<?> read = readerFactory.startBackgroundRead(sites, sharedAggregate.slice().definition(), fragment, SharedAggregateReads.createForCheckpoint(version));
+            CompletableFuture<?> read = readerFactory.startBackgroundRead(
+                    sites,
+                    sharedAggregate.slice().definition(),
+                    fragment,
+                    SharedAggregateReads.createForCheckpoint(version));
             runningReads.put(key, read);
             var _ = read.thenRun(() -> runningReads.remove(key, read));
         }

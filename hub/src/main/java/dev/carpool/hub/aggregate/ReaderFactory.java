@@ -1,14 +1,11 @@
 package dev.carpool.hub.aggregate;
 
-import dev.carpool.hub.store.BlockingTasks;
-import dev.carpool.core.query.WindowPlan.SharedAggregate;
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.ColumnDemand;
 import dev.carpool.core.aggregate.Slice;
-import dev.carpool.core.aggregate.AggregateDefinition;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.query.WindowPlan.SharedAggregate;
 import dev.carpool.engine.compute.FragmentEvaluator;
 import dev.carpool.engine.compute.WorkerPool;
 import dev.carpool.hub.aggregate.ReadGroups.SharedAggregateReads;
@@ -16,9 +13,12 @@ import dev.carpool.hub.aggregate.ShardReader.SharedAggregateDemand;
 import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.link.SiteGateway;
 import dev.carpool.hub.standby.ReadHedger;
+import dev.carpool.hub.store.BlockingTasks;
 import dev.carpool.hub.store.ReadContext;
 import dev.carpool.hub.store.SiteRegistry;
 import dev.carpool.hub.store.StoreClock;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Creates the readers of each lease. Unless isRetaining, their aggregate rows are dropped with the lease. */
 public record ReaderFactory(
@@ -53,7 +53,8 @@ public record ReaderFactory(
             SiteRegistry sites, AggregateDefinition sharedAggregate, Slice fragment, SharedAggregateReads reads) {
         SiteInputReader reader = createSiteReader(
                 new SharedAggregateDemand(
-                        new SharedAggregate(new Slice(sharedAggregate, fragment.sites(), fragment.dates()), List.of(), 0),
+                        new SharedAggregate(
+                                new Slice(sharedAggregate, fragment.sites(), fragment.dates()), List.of(), 0),
                         List.of(fragment)),
                 new ReadContext(reads.getVersion(), List.of()),
                 reads,

@@ -1,6 +1,5 @@
 package dev.carpool.hub.store;
 
-import dev.carpool.hub.aggregate.AggregatePrefetcher;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
@@ -17,6 +16,7 @@ import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.Topology;
 import dev.carpool.engine.compute.FragmentEvaluator;
 import dev.carpool.engine.compute.WorkerPool;
+import dev.carpool.hub.aggregate.AggregatePrefetcher;
 import dev.carpool.hub.aggregate.CheckpointReader;
 import dev.carpool.hub.aggregate.ReadGroups;
 import dev.carpool.hub.aggregate.ReaderFactory;
@@ -231,10 +231,12 @@ public final class HubStore implements AggregateStore, AutoCloseable {
         CompletableFuture<?> prefetched = services.settings().isRetaining()
                 ? readerFactory.prefetcher().prefetchAggregates(readerFactory, sites, siteIds, version)
                 : advanced;
-        return CompletableFuture.allOf(prefetched, advanced.runAfterBothAsync(
-                services.references().open(version).handle((_, _) -> true),
-                () -> runLogged(() -> services.evaluator().advance(sites.getReplicas(), version)),
-                Thread::startVirtualThread));
+        return CompletableFuture.allOf(
+                prefetched,
+                advanced.runAfterBothAsync(
+                        services.references().open(version).handle((_, _) -> true),
+                        () -> runLogged(() -> services.evaluator().advance(sites.getReplicas(), version)),
+                        Thread::startVirtualThread));
     }
 
     @Override
