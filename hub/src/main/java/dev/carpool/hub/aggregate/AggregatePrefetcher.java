@@ -85,8 +85,7 @@ public final class AggregatePrefetcher {
         return due;
     }
 
-    @GuardedBy("this")
-    private IntRanges findRecurringSites(Read read) {
+    private synchronized IntRanges findRecurringSites(Read read) {
         IntRanges neverMissed = IntRanges.ALL;
         IntRanges missedAtMostOnce = IntRanges.ALL;
         for (Interval interval : intervals) {
