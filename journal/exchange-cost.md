@@ -70,3 +70,37 @@ for changed products, about 20% hashes and encodes large results, and 13% collec
   slowest queries, which lie beyond the p99.
 - Reusing a repeated query's result for unchanged dates, caching the SQL path, and building a narrow view from a wider one.
 - Small residuals without DuckDB. One with under 2,000 cells takes 4.4 ms, and a burst runs about 1,000 on all hubs together.
+
+## At 640 sites
+
+In five hubs' profiles of the third burst, partitioning took 2.3%, the steps 3.3%, and messages with their compression about 9%. Scans and their maintenance took 71%.
+Between bursts, steps in DuckDB took 3% to 4.5%. So removing the whole exchange would gain under a sixth.
+
+**Keeping partitions or steps between versions was not built.** The cache of residuals answered only 1% to 4% of the queries at four hubs, although over half of a later burst's texts are repeated.
+Stores correct old receipts and products move, so some part of a chain-wide query nearly always changes within 15 minutes, and a hash partition has a share of every part.
+The run does not separate this from repeated queries that get another merge hub.
+
+### Joins
+
+Three hubs held the deliveries, shipments and stock of 12 stores and 2 warehouses, without commits, on two shared cores. 290 joins ran one at a time, after 242 others.
+Every answer equalled DuckDB's, which had native tables and one thread. One run of each build; the machine was busier for the second, which also has half an hour of other commits.
+
+| CPU time for each query without the JIT compiler, ms | Before | 7ebbad4d | DuckDB, in the two runs |
+| --- | --- | --- | --- |
+| `lead_time_of_supplier` | 117 | 82 | 9, 14 |
+| `fill_rate_by_warehouse` | 105 | 71 | 31, 34 |
+| `in_transit_by_department` | 81 | 60 | 84, 125 |
+| `explore_fill_rate` | 889 | 753 | 260, 300 |
+| All eleven kinds, s | 103 | 87 | 42, 48 |
+
+| Change | Share of the hubs' samples |
+| --- | --- |
+| Join keys that fill 70% of their range restrict the scan by that range, and a fragment is hashed and weighed once instead of for each split | The scans with their cache of chunks: 13.0% to 10.1% |
+| A Bloom filter is skipped where 32 sampled rows pass, a chunk that keeps 70% of its rows is not encoded again, and the hash loop has no type test | Partitioning: 12.1% to 7.9% |
+| The encoder multiplies by a common divisor's inverse, instead of dividing | Under 1% before; not measured |
+
+The first two changes can each let 43% more rows through, to a scan's output or over the backbone. None adds bytes on site links, memory or disk.
+
+**Joins still cost 1.8 times DuckDB's CPU time**, which is the roofline that we have for them, and 3 to 11 times for the smallest. Those figures include three idle hubs' heartbeats.
+The profile is flat: the join and its aggregate take 15%, the scans 10%, and encoding, compressing and decoding about 20%, since a row is encoded twice on its way to a partition.
+The next step is to let the scan write the partitions, and to leave a join on the site column at the hub that holds the site.

@@ -95,3 +95,6 @@ during which any window was being planned, and the longest window. In the last t
 The last full profile, of 0.97 ms, was flat: binding 0.24, request threads 0.19, Netty 0.13, the scheduler 0.10, Ratis 0.08 and the collector 0.05.
 In a third burst, the JIT is still a quarter of the samples, and nearly half of the Java samples are in C1's code or the interpreter.
 The next step is a cache by the statement's tokens, which would skip the binder.
+
+In a later profile of 0.75 ms, binding a `LIMIT` folded a cast of the default offset, and each fold looked up the JVM's thread bean. 81cf6afc removes both, which were 2% of the samples.
+Compiling is still 29%, and JSON 13%. Lexing twice, hashing the request twice and compressing the history are 1% to 2.5% each. The throughput was not measured again.

@@ -43,3 +43,23 @@ that the index of held columns would need a redesign was wrong once hubs reporte
 `planning_ms` includes the wait for new filters. A burst now has 10 to 20 warm windows, which wait at the same time, so the sum of their
 `planning_ms` counts that wait several times: 4.7 to 5.2 s for a burst of new filters whose longest window took 0.5 to 0.8 s. The next
 step is to evaluate new filters faster. One hub runs a DuckDB statement for each.
+
+## Planning on the scheduler's thread
+
+At 32 stores, some window was being planned for 0.4 to 0.7 s of a warm burst, against a target of 0.2 s. The guess above, new filters, was wrong by then: the first burst
+of the workload has 38 distinct conjuncts, and the next four have one more between them. The planner took about 0.1 CPU-seconds a burst, which is the roofline of this measure.
+The rest was two thread switches for each window, on cores that were compiling the burst's SQL, and the wait of the plan behind the scheduler's other events.
+
+A warm window of up to 128 attempts is now planned where it closes. The planner's thread remains for larger ones, for the first after new statistics, columns or retained
+aggregates, and after a plan that took over 20 ms. Planning all windows there was not built, since rebuilding the indexes for 3,000 sites would delay the heartbeats.
+
+One coordinator, one hub, five small sites and the client shared two cores. Each build served the same queries after the same warm-up, with a burst spread over 3 s. Single runs, unchecked:
+
+| | 620cb639 | ac993e1c |
+| --- | --- | --- |
+| Time during which some window is planned, in the second to fifth bursts, s | 2.0, 1.2, 1.2, 1.15 | 0.49, 0.25, 0.35, 0.14 |
+| The same for 600 lone queries, s | 0.19, 0.20 | 0.12, 0.09 |
+| Median wait in those bursts, s | 0.24, 0.07, 0.05, 0.08 | 0.27, 0.04, 0.13, 0.03 |
+
+So the measure fell four to eight times, and the waits show no change. It costs no memory. Neither 32 stores nor `bench-leader` was run again.
+A leader's first burst is half JIT compilation, which this does not touch.
