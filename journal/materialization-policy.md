@@ -121,7 +121,8 @@ Three smaller changes came with it, and were not measured apart.
 | 7c96c56c, at a load average of 200 | 7.1 | 72.9 | 32 minutes | Not recorded |
 
 Against the measured `none` after equal numbers of reads, the second run peaked at 1.9 times, so this slack is used up. The cost is that hubs decode the same columns earlier: 1.45 us a row in two tiers, with a flat profile.
-At four hotels, 100 unrelated queries still copied nothing.
+At four hotels, 100 unrelated queries still copied nothing. `carpool demo` saved 54%, and 52% with the earlier policy classes in the same build; 805af28c had saved 62%.
+These are single runs under load, and their `none` ranged from 816 to 1,013 kB. So the thresholds are not the cause; the new estimates and the price of a transfer were not separated from noise.
 
 Two thirds of the second burst's remaining site reads are year-long sums. Product and amounts for all dates take 19 MB, and the bound allows about 28 by then, of which recent customers and the other tables need half.
 
