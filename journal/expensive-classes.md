@@ -22,7 +22,7 @@ Each comparison below ran the same build with and without the change, and the di
 | A RoaringBitmap 1.3.0 of values for each of 120 groups, on synthetic receipts | 44 for dense ids; 408 for ids 9,973 apart | Rejected. The rows of a receipt touch ten bitmaps, and sparse ids need a dictionary that all hubs share. |
 | **A bitmap of groups for each value** | 13 by category; 4 without groups | Chosen. A receipt touches one cache line, and any ids work. |
 | Caching those for each block | | Not built: a block of six days has 9,000 carded receipts and about 6,000 customers, so uniting would cost about as much as scanning. |
-| A measure of a materialized aggregate | | Not built. A removal needs counts, which are the cells again. |
+| A measure of a materialized aggregate | | Not built. A removal needs counts, which are the cells again. Those cells can now be [an aggregate](materialized-aggregates.md#all-templates-at-32-stores). |
 
 The class fell from 16.4 to 7.9 s, and its cells from 27 to 9 million. The worst query takes 0.4 to 0.5 s. The words of groups beyond the first 512 are hashed.
 The exchange among hubs now sends these bitmaps, unsorted. Its bytes were not measured; with few groups they are probably above the 1.2 bytes a cell of

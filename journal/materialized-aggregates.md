@@ -120,11 +120,84 @@ A year of decoded columns does not fit the cache of a 20 GB heap. With 13 GB, th
 
 - Aggregates are not stored on disk, so a restart builds them again.
 - Aggregates that sites send, and a site's base aggregates, are scanned directly. No coarser ones are derived from them.
-- Distinct customers and per-receipt subqueries are not materialized.
-- Analysts' sessions look like lasting demand, so much of what is built between bursts is read little.
+- Per-receipt subqueries are not materialized.
 
 ## Samples by period, and a bound on a query's catch-up
 
 Sizes were estimated from a sample of one block, which misses the keys that vary by date, so aggregates came out up to 28 times too large. Since 7cf8c59a the sample spans the period and the sites of the candidate.
 A query also corrected a kept result for a moved popular product at many times the cost of a scan, under one lock. It now estimates the product's rows, values each at 400 scanned rows, and scans instead if that
 is cheaper, or if the lock takes longer. Neither change was timed by itself.
+
+## All templates at 32 stores
+
+At 640 sites a hub took 22 to 69 CPU-s for a warm burst. The in-process benchmark now writes each fragment's CPU time and rows (`output_directory=DIR`).
+These runs have `--templates all`, 346 million rows, `gap_s=300 burst_count=3 is_sole_hub=0`, 5 cores and a 19 GiB heap. Each is one run, at load averages of 20 to 220.
+Equal builds differ by about a fifth, since the cold burst chooses other aggregates each time.
+
+### Where the time went
+
+| Kind of fragment, in two bursts of 805af28c | Fragments | CPU s | Billion rows | Why it read rows |
+| --- | --- | --- | --- | --- |
+| Sums and counts | 5,141 | 13.6 | 1.8, and 2.0 of aggregates | Mostly, an aggregate of its shape lacked its dates. Months and quarters needed aggregates by day. |
+| Distinct customers | 107 | 8.3 | 0.9 | No aggregate could serve them. |
+| Subqueries for each receipt | 37 | 3.2 | 0.2 | The same; their output is as large as the receipts. |
+| Distinct receipts | 280 | 2.6 | 0.7 | They need exactly their keys. |
+| Minima and maxima | 278 | 2.1 | 0.4 | Rare measures |
+| Over 100,000 rows of output | 11 | 1.7 | 0.1 | Too large to keep |
+
+The 20 dearest fragments take 40% of a burst, and lie beyond its p99. Between bursts, maintenance took 89 of 232 s in 15 minutes: 55 for moved products and 26 for finding lost extremes.
+In four hubs' profiles of the third burst at 640 sites, searches, builds, maintenance and catch-ups took 27 of the workers' 92 s.
+
+### Result
+
+| CPU s of the process (billion rows of the table) | Bursts 2 and 3 | A new burst | Its repetition | 20 minutes between them |
+| --- | --- | --- | --- | --- |
+| 805af28c, with one more burst before the new one | 15.2, 12.1 (2.1, 1.5) | 20.0 (2.4) | 11.5 (0.7) | 329 |
+| The faster scans of f037b3c2, with the earlier selection and maintenance | 13.0, 10.8 (2.2, 1.6) | 15.4 (2.7) | 13.0 (0.9) | 288 |
+| 6e3f48a0, whose 100 checked fragments were right | 12.3, 9.6 (1.9, 1.6) | 12.7 (2.8) | 9.2 (0.9) | 223 |
+
+So these changes save about 15% of a burst, which is near the noise, and 22% between bursts. **They do not lower the rows that a warm burst reads.** The selection now spends on the reads
+that cost CPU time, and leaves those that an index makes cheap. The aggregates take 2.1 GB, as before, and no disk or link bytes.
+
+A burst's roofline is about 1.3 s: 3,100 fragments at 0.25 ms, and 14 million rows of output at an assumed 40 ns. A repetition is 7 times above it.
+That of a moved product is about 0.1 s, for searching 700 MB of codes and gathering 300,000 rows. It takes 0.7 s.
+
+| Change | Gain by itself |
+| --- | --- |
+| Lost extremes are found among the rows that share a key with a removed row, after updates of other columns have cancelled. | 24 to 0.4 s in 20 minutes |
+| Calendar months replace four-week periods. | An aggregate by site, supplier and department has 0.5% of the rows by month; those by day had 2.6% to 4.6%. Not timed. |
+| Distinct counts read aggregates that have the counted column as a key. The selection finds one with a row for each receipt, at 7% to 12% of the rows. | Customers with a discount over five weeks: 0.17 to 0.045 s. It serves no filter on products, and the class gained only a tenth. |
+| Demand is measured CPU time, instead of rows times 1 or 0.5. | With the previous row, a new burst without its 20 dearest fragments: 7.3 to 6.6 s. Between bursts: 179 to 245 s, for twice as many aggregates. |
+| An aggregate costs 0.15 s, or 1.2 s if a looked-up column has lately changed. The first read with some value counts a hundredth. | 124 to 53 aggregates, and 245 to 190 s in 15 minutes |
+| Recurring fragments weigh 4 times more. | A repetition: 1.25 to 0.77 billion rows, with a factor of 5 |
+| A burst's reads weigh 3 times more. | None measurable |
+| An aggregate that is built from the table gets the common keys, up to 40% more rows or 0.3% of the table's. | A new burst: 2.85 to 2.0 billion rows, but 2.8 in the next run |
+| A distinct count by a changing attribute is charged for its corrections. | Moved products: 75 to 55 s in 20 minutes |
+| Builds run ahead of a burst only from 600 million queued rows for each worker, maintenance waits up to 2 s, and a dear catch-up waits for its read's turn. | Not measured: this benchmark announces no version during a burst. |
+| [Sizes are sampled from a full date](bugs/size_sample_of_current_date.md). | Only on a cluster |
+
+### What failed, and what was rejected
+
+- **More aggregates.** `hub.aggregate_repeat_count=6` filled the budget of 3.3 GB and saved 4% of a new burst. A new burst's dear fragments are each the first of their shape and dates.
+- **The first distinct counts from aggregates were slower than scans,** at 2.1 s against 1.1. Each read searched all rows for the values of negative rows. Only the dates with one are now searched, once.
+- **A sample of 32,768 rows hides a pair of wide keys.** Customers by product were estimated at 9% of the rows, and built again for each burst of demand. A build now stops at 30%, and its two widest keys are remembered.
+- **Aggregates with over 62 bits of keys** were built, and lost at their first merge. The search now multiplies the keys' value counts.
+- **One summary of a moved product's rows for all aggregates** would save only the aggregation, which is a fifth of a correction. Searching and gathering are the rest. Not built.
+- **Corrections from an aggregate by product** avoid the search only if every aggregate of a date has such an ancestor. Those by site and day have none. Not built.
+- **Kept sets of customers** would need the rows of a moved product's customers again. After 15 minutes that is most customers, for any grouping by category. Not built.
+
+## One mechanism
+
+The summaries and shared views are gone. `hub.aggregate` remains, although its rows have the same columns, because it has another job.
+
+| | `engine.aggregate` | `hub.aggregate` |
+| --- | --- | --- |
+| Saves | CPU time | Link bytes, and answers while a site is offline |
+| Source | Rows that the node holds | A transfer from one site, where the hub lacks the columns |
+| If it is lost | A scan | A transfer, or an unanswered query |
+| Storage | Heap blocks in the process's dictionaries | Checksummed segments on disk, copied to the standby and pinned for outages |
+| Definition | Chosen from shapes, for a shard | Any that the planner shares, with filters and site-local subqueries |
+| A moved product | Its rows are gathered. | The site sends a difference. |
+
+The arithmetic is shared: `hub.aggregate` calls the engine to aggregate signed changes and to merge rows, and a site computes its differences with the engine's `ChangedKeys`.
+The only leftover was the interface `hub.aggregate.MaterializedAggregate`, which was meant to unite the two and had one implementation. Its last commit is the parent of bdb1c869.
