@@ -62,4 +62,5 @@ One coordinator, one hub, five small sites and the client shared two cores. Each
 | Median wait in those bursts, s | 0.24, 0.07, 0.05, 0.08 | 0.27, 0.04, 0.13, 0.03 |
 
 So the measure fell four to eight times, and the waits show no change. It costs no memory. Neither 32 stores nor `bench-leader` was run again.
-A leader's first burst is half JIT compilation, which this does not touch.
+On a leader that is short of CPU time, the measure stays high: in a checked `bench-shard` run with two hubs, three small stores and bursts at their full rate on the same two cores, it was 1.8 and 2.4 s.
+There was no run of the earlier build beside it. A leader's first burst is half JIT compilation, which this does not touch.
