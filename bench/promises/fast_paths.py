@@ -11,7 +11,7 @@ SETTINGS = {
     "site.preaggregate_min_rows": "1000",
     "planner.min_reduction_bytes": "-1",
     "hub.min_partitioned_cells": "200",
-    "hub.aggregate_repeat_count": "1000",
+    "hub.aggregate_repeat_count": "20000",
     "raft.snapshot_entries": "500",
 }
 COUNTER_PATTERN = re.compile(
