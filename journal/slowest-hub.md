@@ -62,4 +62,6 @@ The answers of these runs were **not checked**: the oracle was stopped after 40 
 
 - A hub whose shards have different standbys hedges only the reads within one standby's sites.
 - Reads that need aggregates from a site are neither hedged nor divided by primary.
+- A paused or cut-off hub still costs a p99 of 6.2 and 7.1 s on four shared cores. The fault came 2 s into the burst, detection took over 3 s, and the rest 1 s.
+  The paused hub sends no hedge, and it also merges its share of the queries.
 - None of this has run at 640 sites.
