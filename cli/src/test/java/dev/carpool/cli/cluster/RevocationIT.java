@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore of the coordinators and hubs, after which only the sites know of some changes of the users. */
 class RevocationIT extends RestoreTestBase {
@@ -68,18 +70,23 @@ class RevocationIT extends RestoreTestBase {
                 .isTrue();
     }
 
-    @Test
-    void unchangedUsersRemoveAUserThatOnlyOfflineSitesHave() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void unchangedUsersRemoveAUserThatOnlyTheSitesHave(boolean areSitesOffline) throws Exception {
         ClusterUsers users = new ClusterUsers(testing.clusterDirectory);
         for (String name : RESTORED_NAMES) {
             backUpNode(name);
         }
         users.setUser(new Account("eve", "operator", 0, Map.of(), null, null));
         awaitNodes(users);
-        testing.cluster.stop();
+        if (areSitesOffline) {
+            testing.cluster.stop();
+        }
         restoreImages();
-        users.applyAccounts(List.of());
-        testing.cluster.startNodes(List.of(getNode("site-0"), getNode("site-1")));
+        if (areSitesOffline) {
+            users.applyAccounts(List.of());
+            testing.cluster.startNodes(List.of(getNode("site-0"), getNode("site-1")));
+        }
 
         do {
             users.applyAccounts(List.of());
