@@ -146,7 +146,9 @@ class ActivityTest {
             String historySql = "SELECT state, finished_at IS NULL FROM carpool.queries WHERE sql = '" + sql + "'";
             cluster.scheduler.heldExecutions.clear();
             cluster.scheduler.isHolding = true;
-            CompletableFuture<String> sqlState = CompletableFuture.supplyAsync(() -> getSqlState(running, sql));
+            // On two cores the common pool has one worker, which the query log's commit needs.
+            CompletableFuture<String> sqlState =
+                    CompletableFuture.supplyAsync(() -> getSqlState(running, sql), Thread::startVirtualThread);
             TestingCoordinators.waitUntil("the query runs", () -> !cluster.scheduler.heldExecutions.isEmpty());
 
             assertThat(queryRows(
