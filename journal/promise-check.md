@@ -31,6 +31,33 @@ No answer was wrong or lost, but the run **failed** two rules. Both causes come 
 - One query left out two healthy sites, and named them. They had just moved a connection to a returning hub, and their probe seems to have outlasted `SiteOutages.PROBE_DURATION`.
 - Three polls of a role got 401 without a `NOLOGIN`. A sign-in whose commit takes over 3 s gets a session that only its own coordinator accepts.
 
+Both have a fix and a record: [the excluded sites](bugs/hub_restart_excludes_healthy_sites.md) and [the sign-in](bugs/slow_sign_in_gets_local_session.md). No test reproduces the second.
+
+### At 2355c3f2
+
+Two runs with `--psql` passed the strict rules. `hub.aggregate_repeat_count` is now 20,000, since a build must save about twenty times as much as before.
+
+| Options of `run` | Faults | Transactions | Acknowledged queries | Median wait | Longest wait |
+| --- | --- | --- | --- | --- | --- |
+| `--seed 81 --seconds 280 --faults combined` | 9, with overlaps and power loss | 3,324 | 4,846 | 6.5 s | 101 s |
+| `--seed 82 --seconds 135 --crash --offline-site 2`, from 77df4f52 | The upgrade | 1,794 | 2,069 | 0.6 s | 58 s |
+
+The first had 7 cores instead of the failed run's 2, so it does not show that the fixes hold under the same shortage of CPU time.
+
+### At 8bde44a9
+
+These passed the earlier rules, with `--psql`, 4 shared cores and only the C1 compiler.
+
+| Options of `run` | Faults | Site transactions | HTTP queries | Transactions on saved tables and roles | Queries of the restricted user |
+| --- | --- | --- | --- | --- | --- |
+| `--seed 81 --seconds 280 --faults combined` | 8 | 3,206 | 4,199 | 218 | 641 |
+| `--seed 82 --seconds 135 --crash --offline-site 2 --upgrade-from` 77df4f52 | 1 | 1,697 | 1,916 | 63 | 119 |
+| `--seed 85 --seconds 110 --offline-site 0 --upgrade-from` 77df4f52 | 1 | 1,382 | 1,628 | 57 | 96 |
+| `--seed 84 --seconds 90 --crash --upgrade-from` 9749675 | 1 | 1,024 | 1,237 | 30 | 80 |
+| `--seed 83 --seconds 90 --crash --upgrade-from` 0ee5987 | 1 | 972 | 1,198 | 26 | 64 |
+
+At commit 9abef477, the run with seed 82 also passed with `--set retention.materialization=never`.
+
 ## Aggregates, exclusion, saved tables and roles
 
 The reviewer was a model that had written none of the product. It then made one change to it, the first finding's annotation.
