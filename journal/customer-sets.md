@@ -99,6 +99,19 @@ One store of 100,000 lines on each of 460 days, counted as large, for the first 
 
 I expected a quarter off the first hour. With all templates, customers are also counted by the hour, so the policy still copied the receipts of 70 days, at half their true price.
 
+The full-size run, repeated at 6267d145 on a new store of the same rows. One run, whose sampled answers equal the oracle's. That commit also has other changes to the planner and the sites.
+
+| Minutes | Aggregates, MB | Columns, MB | Reads that needed a site | Before |
+| --- | --- | --- | --- | --- |
+| 0 to 15 | 17.8 | 14.3 | 54% | 61% |
+| 15 to 60 | 20.3 | 56.4 | 35% | 17% |
+| 60 to 240 | 12.9 | 5.2 | 24% | 13% |
+| 240 to 480 | 20.8 | 9.4 | 19% | 9% |
+
+The first hour fell from 135 to 111 MB, but the 8 hours only from 171 to 165. **The cost is that twice as many reads need the store**, and the eighth hour takes 3.6 MB against 2.1.
+The probable cause is that receipts and times no longer come with the customers. Their misses are small, and `WAIT_LIMIT` allows nothing for them until N is ten times the spent bytes, which 8 hours do not reach.
+That was not confirmed. Raising that limit to N/6 is the next thing to try.
+
 ### The bound on the first hour
 
 The last row starts from every transfer of the run with only aggregates, and spreads its bytes evenly over its dates. For each date it then takes the cheapest of the 16 combinations of product, amounts,
