@@ -109,7 +109,7 @@ The full-size run, repeated at 6267d145 on a new store of the same rows. One run
 | 240 to 480 | 20.8 | 9.4 | 19% | 9% |
 
 The first hour fell from 135 to 111 MB, but the 8 hours only from 171 to 165. **The cost is that twice as many reads need the store**, and the eighth hour takes 3.6 MB against 2.1.
-The probable cause is that receipts and times no longer come with the customers. Their misses are small, and `WAIT_LIMIT` allows nothing for them until N is ten times the spent bytes, which 8 hours do not reach.
+The probable cause is that amounts, receipts and times no longer come with the customers: of about 160 days that arrived as product and customer alone, about half never got their amounts. Their misses are small, and `WAIT_LIMIT` allows nothing for them until N is ten times the spent bytes, which 8 hours do not reach.
 That was not confirmed. Raising that limit to N/6 is the next thing to try.
 
 ### The bound on the first hour
