@@ -14,4 +14,4 @@ Reaching the limit also did lasting damage. `CpuStarvation.readThreadTimes` thre
 
 **Cost:** A node accepts at most three quarters of the descriptors that are free at its start, and 32 connections for each MiB of heap. A flood on a port can evict a legitimate handshake on that same port.
 
-**Test:** `DescriptorLimitTest` floods two ports of a process that may open 256 files. `ConnectionLimitTest`, `HttpServerTest.closesTheLongestIdleConnectionAtTheLimit`, `CpuStarvationTest.unreadableThreadTimesKeepTheirPreviousValues` and `PeriodicTasksTest` cover the parts.
+**Test:** `DescriptorLimitTest` floods two ports of a process that may open 256 files. `ConnectionLimitTest`, `PostgresConnectionLimitTest`, `HttpServerTest.closesTheLongestIdleConnectionAtTheLimit`, `CpuStarvationTest.unreadableThreadTimesKeepTheirPreviousValues` and `PeriodicTasksTest` cover the parts.

@@ -6,4 +6,4 @@
 
 **Fix:** `POST /v1/logins` waits for the log, or answers 503. For a user's token, the 3 s grow with the starvation factor.
 
-**Test:** None delays a commit, so neither the cause nor the fix has been reproduced.
+**Test:** `ConsoleSessionsTest.roleGetsNoLocalSessionWhileTheLogAppliesNoCommand` blocks the log, and fails with the former timeout of 3 s. It calls `ConsoleSessions` directly, not the route.

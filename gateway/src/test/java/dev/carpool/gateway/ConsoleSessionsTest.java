@@ -1,7 +1,11 @@
 package dev.carpool.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.carpool.coordinator.CoordinatorNode;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
 import dev.carpool.core.config.User;
 import dev.carpool.gateway.http.UserRoutes;
@@ -12,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 final class ConsoleSessionsTest {
@@ -82,6 +87,22 @@ final class ConsoleSessionsTest {
                     .isEqualTo(200);
 
             assertThat(getStatus(cluster, 0, session)).isEqualTo(401);
+        }
+    }
+
+    @Test
+    @Timeout(120)
+    void roleGetsNoLocalSessionWhileTheLogAppliesNoCommand(@TempDir Path directory) throws IOException {
+        try (TestingCoordinators cluster = new TestingCoordinators(directory, 1, Map.of())) {
+            CoordinatorNode.Services services = cluster.getServices(0);
+
+            // The log applies each command under the table's monitor.
+            synchronized (services.log().getTable()) {
+                assertThatThrownBy(() -> services.users().getSessions().startReplicatedSession("north", "credential"))
+                        .isInstanceOfSatisfying(
+                                CarpoolException.class,
+                                error -> assertThat(error.getCode()).isEqualTo(ErrorCode.CANNOT_CONNECT_NOW));
+            }
         }
     }
 

@@ -67,6 +67,7 @@ final class TestingCoordinators implements AutoCloseable {
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final List<NodeConfig> configs = new ArrayList<>();
     private final Map<Integer, CoordinatorNode> nodesByIndex = new HashMap<>();
+    private final Map<Integer, CoordinatorNode.Services> servicesByIndex = new HashMap<>();
 
     record Response(int status, JsonNode body, Optional<String> retryAfter) {
         String getErrorCode() {
@@ -158,6 +159,10 @@ final class TestingCoordinators implements AutoCloseable {
         return configs.get(index);
     }
 
+    CoordinatorNode.Services getServices(int index) {
+        return servicesByIndex.get(index);
+    }
+
     void startNode(int index) {
         nodesByIndex.put(
                 index,
@@ -165,6 +170,7 @@ final class TestingCoordinators implements AutoCloseable {
                         configs.get(index),
                         (services, routes) -> {
                             scheduler.tableFilesByNode.put(index, services.tableFiles());
+                            servicesByIndex.put(index, services);
                             return Gateway.start(services, routes);
                         },
                         scheduler::startScheduler,
@@ -231,6 +237,7 @@ final class TestingCoordinators implements AutoCloseable {
 
     void stopNode(int index) {
         scheduler.tableFilesByNode.remove(index);
+        servicesByIndex.remove(index);
         nodesByIndex.remove(index).close();
     }
 
