@@ -99,6 +99,29 @@ DuckDB ran only in the first, on the same queries, and took 192 s.
 - Builds of aggregates took about half of the hub's time during the new percentiles and cross-site joins.
 - The hub of 2 cores peaked at 7.7 GB, without a limit on its memory. Ten answers of its cold burst were stale, which took 208 s because it copied every column. It was not tried with 32 stores.
 
+### 32 stores with all templates
+
+One run of each commit, with the command in [performance](../docs/performance.md#one-shard). The first had a profiler on three nodes, and other people's builds and tests disturbed both.
+Each compared 258 answers, all right. Between the commits lie [the cost of a row](row-cost.md), [the selection of aggregates](materialized-aggregates.md), and [the order of a burst](fair-scheduling.md).
+
+| | 805af28c | 2355c3f2 |
+| --- | --- | --- |
+| Cold burst: median, p99, s; the sites' CPU-s | 20, 25.5; 377 | 17, 28; 398 |
+| Second burst: median, p99, s; the hub's CPU-s | 0.80, 6.5; 54 | 0.78, 4.6; 41 |
+| Third burst | 0.53, 2.4; 33 | 0.29, 4.3; 39 |
+| Fourth burst | 0.39, 2.9; 37 | 0.17, 1.8; 24 |
+| Another seed | 0.21, 3.1; 32 | 0.19, 1.5; 21 |
+| Its repetition | 0.14, 1.35; 18 | 0.34, 1.9; 22 |
+| A burst of 10,000, p99, s | 10.1 | 6.7 |
+| One-store queries a second; the hub's rows for each | 5,124; 45,000 | 3,494; 105,000 |
+
+- **Three figures became worse, and none was examined.** One-store queries read 2.4 times the rows, which is no noise. The likely cause is that fewer aggregates are built, and only for demand that recurs (c6c0bd44).
+  The third burst read 11 billion rows against 2.8. The repetition read fewer rows in more CPU time, perhaps because a version's maintenance fell into it.
+- **The cold burst's gain at 5 stores did not appear.** There the planner's search ended early on shared cores. Here the leader has cores of its own.
+- At 8 stores, three runs of 0349a2c0 had a warm p99 of 1.2 to 1.4 s, where 3a814aa0 had 0.9 to 1.1 s on another day.
+
+The engine alone takes 12.7 CPU-s for the new burst and 9.2 for its repetition; see [its runs](materialized-aggregates.md#all-templates-at-32-stores).
+
 ## Limits
 
 - `one-store` uses HTTP, with two requests and a history entry for each query, so that its answers are checked. The earlier figure of
