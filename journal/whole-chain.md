@@ -39,3 +39,31 @@ The machines were held for 25 minutes after the replay had ended, which wasted a
 Since that run, shards are balanced by rows, a waiting read is hedged at its standby, sites order a burst's scans alike, and hubs have a larger pool and other aggregates.
 The first three change only the maximum over many hubs or sites, which one shard cannot show, and 6 hubs understated it fourfold (2.6 s against 9.9 s). The first run's templates have
 since been used for tuning. So the same layout and phases run again, with a new `held-out` group and the seeds 9003 and 9004.
+
+## Run at 69388869
+
+[Performance](../docs/performance.md#640-sites) has the figures. The links had 0.5%, 0.2%, 0.1% and no loss, from the slowest to the fastest. The run took about 420 core-hours.
+**The two runs differ in templates, data and machines, so the table shows no gain or loss of the code.** Running the first trace again would have, and would have cost as much again.
+
+| Median, p99, s | 637f7933, `extended` | 69388869, the new `held-out` |
+| --- | --- | --- |
+| Cold burst | 31, 63 | 21, 55 |
+| Second burst | 2.1, 19 | 1.8, 7.1 |
+| Between bursts | 0.16, 7.4 | 0.15, 2.3 |
+| Third burst | 3.6, 9.9 | 1.2, 16 |
+| Other dashboards | 2.5, 9.7 | 1.6, 8.4 |
+| A burst of 10,000 | 8.5, 47 | 12, 87 |
+| Fourth burst | 1.1, 5.0 | 1.7, 53 |
+| A zone's loss | 7.2, 37 | 5.6, 31 |
+| Sixth burst | 2.6, 15 | 4.8, 46 |
+| Reads that needed a site, minutes 15 to 30 | 1.05% | 6.4% |
+| Bytes after the zone's loss | 8 MB | About 1 GB, with the copies that were under way |
+
+- **The answer is no: the targets do not hold.** Hubs are still the limit in a warm burst, and unseen templates again found forms that the engine leaves to DuckDB. Those took 23% of one hub's samples in the third burst, and scans in Java 41%.
+- **The hubs had not converged after 30 minutes.** Copying stood still at about 9 GB of columns from minute 25. Ten times the load then raised the copy budget, and the hubs fetched 4 GB more, mostly receipts, times and customers, while they were saturated.
+  About 800 queries were in flight for two minutes. That they waited for those transfers is inferred. The earlier copying of b42094b5, and the customers without receipts of e4304b68, may have contributed; no run separates them.
+- **Hedging hardly ran:** about 100 reads before the burst of 10,000. It needs an idle standby, and in a burst every hub is busy. The balancing changed 19 shards before the first query.
+- The slowest templates were `range_rolling_channels`, `estate_rolling_weekdays`, `range_half_years` and `unsold_stock_by_category`. This group has now been used too.
+- One `spending_of_promotion_buyers` of second 1880 was still unanswered at 2115, when its store was paused, and failed with 08006 at 2180. The other 1,999 queries of its burst took at most 24 s. It was not examined.
+
+Next: start no copy of columns while a hub is saturated, find out what that query waited for, and evaluate those templates' expressions in the engine.
