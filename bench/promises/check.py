@@ -9,7 +9,6 @@ from collections import Counter
 from collections.abc import Iterator
 
 import model
-import saved_tables
 from client import UNIQUE_VIOLATION
 from faults import LONG_OUTAGE_S
 from history import Answer, History, Violation, get_commit_version, index_first, is_applied, is_finished
@@ -31,7 +30,6 @@ TIMEOUT_CODES = ("57014", "08006")
 STALE_CODE = "72000"
 # Over the PostgreSQL protocol, these stand for 429 and 503.
 RETRYABLE_CODES = ("53000", "57P03")
-SAVED_VERSION_COUNT = 64
 CANCELLATION_CODE = "57014"
 CONFLICT_CODE = "40001"
 UNKNOWN_COMMIT_CODE = "08007"
@@ -92,13 +90,11 @@ def check_rejections(history: History) -> Iterator[Violation]:
 
 
 def is_version_unreadable(history: History, body: model.Row, outcome: Exchange) -> bool:
-    """Returns whether as_of_version may precede a site's recovery, or the versions that a saved table keeps."""
+    """Returns whether as_of_version may precede a site's recovery."""
     if "as_of_version" not in body:
         return False
     version_time = body["as_of_version"] / 1e6
-    later_batch_count = sum(version_time < batch.end and batch.start < outcome.end for batch in history.by_kind["batch"])
-    is_recovered = any(fault.key.startswith("roll_back") for fault in history.find_faults(version_time, outcome.end))
-    return is_recovered or (saved_tables.find_writer(body["sql"]) is not None and later_batch_count >= SAVED_VERSION_COUNT)
+    return any(fault.key.startswith("roll_back") for fault in history.find_faults(version_time, outcome.end))
 
 
 def is_expected_outcome(history: History, body: model.Row, outcome: Exchange, is_cancelled: bool) -> bool:

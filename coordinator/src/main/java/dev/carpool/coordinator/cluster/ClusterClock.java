@@ -10,7 +10,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The time from which the leader takes versions. A version can never be lowered, and every site that closes it numbers its
@@ -31,11 +33,15 @@ public final class ClusterClock {
     /** The leader's clock less its monotonic clock, when a hub last agreed with it. */
     private long agreedOffsetMicros;
 
+    /** {@link #getVersionMicros} less the monotonic clock, at the latest report. */
+    private volatile @Nullable Long versionOffsetMicros;
+
     /** A hub is contradicted if its clock is far ahead of at least half of its connected sites. */
     private record Report(
             boolean isContradicted,
             long epochMicros,
             long siteEpochMicros,
+            IntRanges connectedSites,
             IntRanges confirmingSites,
             long receivedAtNanos,
             Map<Integer, Long> futureCommitVersions) {}
@@ -59,6 +65,7 @@ public final class ClusterClock {
                         isContradicted,
                         reply.epochMicros(),
                         reply.siteEpochMicros(),
+                        reply.connectedSites(),
                         reply.sitesConfirmingClock(),
                         loop.getNanos(),
                         reply.futureCommitVersions()));
@@ -66,6 +73,7 @@ public final class ClusterClock {
         if (!isContradicted && ownMicros - reply.epochMicros() <= maxSkewMicros) {
             agreedOffsetMicros = ownMicros - getMonotonicMicros();
         }
+        versionOffsetMicros = getVersionMicros() - getMonotonicMicros();
     }
 
     void removeHub(String hub) {
@@ -94,13 +102,19 @@ public final class ClusterClock {
      * omit commits from before it was chosen.
      */
     public long getVersionMicros() {
-        long ownMicros = getEpochMicros();
+        long ownMicros = limitToSiteClocks(getEpochMicros());
         // The hubs may share the wrong clock of a site, so they raise this bound only together with most sites.
         long maxMicros = Math.max(ownMicros, getConfirmedHubMicros(ownMicros + MIN_HUB_LEAD_MICROS)) + maxSkewMicros;
         return reportsByHub.values().stream()
                 .mapToLong(report -> report.siteEpochMicros() + getAgeMicros(report))
                 .filter(micros -> micros <= maxMicros)
                 .reduce(ownMicros, Math::max);
+    }
+
+    /** Returns {@link #getVersionMicros} once a hub has reported. Any thread may call it. */
+    public OptionalLong findVersionMicros() {
+        Long offset = versionOffsetMicros;
+        return offset == null ? OptionalLong.empty() : OptionalLong.of(offset + getMonotonicMicros());
     }
 
     /** Returns the slowest clock among the leader's and the hubs'. */
@@ -157,6 +171,26 @@ public final class ClusterClock {
                 .formatted(Instant.EPOCH
                         .plus(commitVersion - maxSkewMicros, ChronoUnit.MICROS)
                         .truncatedTo(ChronoUnit.SECONDS));
+    }
+
+    /**
+     * Returns the latest site clock instead of {@code micros} if most sites are connected, and none could close that version. Only
+     * the answers that read no site would have it, and versions would go back after the correction of the clocks.
+     */
+    private long limitToSiteClocks(long micros) {
+        long siteMicros = reportsByHub.values().stream()
+                .filter(report -> report.siteEpochMicros() != 0)
+                .mapToLong(report -> report.siteEpochMicros() + getAgeMicros(report))
+                .max()
+                .orElse(micros);
+        if (micros - siteMicros <= maxSiteSkewMicros) {
+            return micros;
+        }
+        IntRanges connectedSites = reportsByHub.values().stream()
+                .filter(report -> report.siteEpochMicros() != 0)
+                .map(Report::connectedSites)
+                .reduce(IntRanges.EMPTY, IntRanges::union);
+        return connectedSites.getSize() > siteCount / 2 ? siteMicros : micros;
     }
 
     /** Returns the latest hub clock from {@code minMicros} on that most sites confirm, or 0. */

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** A change to the {@link QueryTable}. Every command is idempotent, so an unknown outcome is retried. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
 @JsonSubTypes({
+    @JsonSubTypes.Type(Command.SetTime.class),
     @JsonSubTypes.Type(Command.Submit.class),
     @JsonSubTypes.Type(Command.Finish.class),
     @JsonSubTypes.Type(Command.Cancel.class),
@@ -44,6 +45,9 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Command.Barrier.class)
 })
 public sealed interface Command {
+    /** Dates the other commands of its entry by the {@link LogClock}. The leader adds it to every entry. */
+    record SetTime(long epochMicros) implements Command {}
+
     /**
      * Assigns the next query id, unless the user has already used the idempotency key.
      *
@@ -60,7 +64,7 @@ public sealed interface Command {
 
     /**
      * Replaces the membership if it is at expectedVersion, which is 0 before the first. The new version is at least
-     * minVersion, and its sites apply above every snapshot that has been answered.
+     * minVersion, and its sites apply from the time of the entry on.
      *
      * @param nonce the {@link ChangeId#nonce}; 0 in entries that predate it
      */

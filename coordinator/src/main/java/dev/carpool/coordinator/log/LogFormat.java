@@ -14,11 +14,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.List;
 
 /** The stored form of log entries and snapshots: a version byte, then a sequence of CBOR values. */
 final class LogFormat {
-    private static final int VERSION = 4;
+    private static final int VERSION = 5;
 
     /** Earlier versions lack some commands and fields, such as the shards. The same reader decodes them. */
     private static final int MIN_VERSION = 1;
@@ -45,6 +46,12 @@ final class LogFormat {
         output.write(VERSION);
         encodedCommands.forEach(output::writeBytes);
         return output.toByteArray();
+    }
+
+    /** Returns the entry with a {@link Command.SetTime} before its commands. */
+    static byte[] addTime(byte[] entry, long epochMicros) {
+        return encodeEntry(
+                List.of(encodeCommand(new Command.SetTime(epochMicros)), Arrays.copyOfRange(entry, 1, entry.length)));
     }
 
     static List<Command> decodeEntry(InputStream input) throws IOException {

@@ -3,6 +3,7 @@ package dev.carpool.coordinator.log;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.CpuStarvation;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.config.ClusterStateSettings;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
@@ -13,6 +14,7 @@ import dev.carpool.protocol.CommitIndexStore;
 import dev.carpool.protocol.CommitMark;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -65,6 +67,7 @@ public final class QueryLog implements AutoCloseable {
     private final OutcomeListener outcomeListener;
     private final ProgressMarker marker;
     private final RestoreDetector restoreDetector;
+    private final LogClock clock;
     private final RaftNode raft;
     private final CommandBatcher batcher;
     private final CommandBatcher readBatcher;
@@ -124,6 +127,10 @@ public final class QueryLog implements AutoCloseable {
         nodeName = config.name();
         this.topology = topology;
         this.outcomeListener = outcomeListener;
+        clock = new LogClock(
+                InstantSource.system(),
+                System::nanoTime,
+                config.settings().get(ClusterStateSettings.QUERY_MAX_CLOCK_SKEW));
         marker = new ProgressMarker(config.bootstrapMarker());
         restoreDetector = new RestoreDetector(config.bootstrapMarker());
         isRestored = restoreDetector.isRestored();
@@ -132,7 +139,8 @@ public final class QueryLog implements AutoCloseable {
                 topology,
                 new RatisStateMachine(table, new ApplyListener(), snapshotEntryCount),
                 marker,
-                isRestored);
+                isRestored,
+                clock::getEpochMicros);
         restoreDetector.renewStamp();
         batcher = new CommandBatcher(raft, "query-log-batcher", table::getActiveCount, raft::append);
         readBatcher =
@@ -154,6 +162,10 @@ public final class QueryLog implements AutoCloseable {
     /** Returns this node's replica. It lags the leader's, except directly after an {@link #append}. */
     public QueryTable getTable() {
         return table;
+    }
+
+    public LogClock getClock() {
+        return clock;
     }
 
     /**
@@ -512,6 +524,14 @@ public final class QueryLog implements AutoCloseable {
         @Override
         public void beforeSnapshotInstallation() {
             outcomeListener.recordGap();
+        }
+
+        /** The time of a replayed entry is not the present. */
+        @Override
+        public void onEntryTime(long epochMicros) {
+            if (hasCaughtUp() && findLeaderTerm().isEmpty()) {
+                clock.setClusterMicros(epochMicros);
+            }
         }
 
         @Override

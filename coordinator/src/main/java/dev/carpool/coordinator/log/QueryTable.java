@@ -13,6 +13,7 @@ import dev.carpool.core.config.ChangeId;
 import dev.carpool.core.config.Membership;
 import dev.carpool.core.config.User;
 import dev.carpool.core.query.Namespace;
+import dev.carpool.core.query.SavedTable;
 import dev.carpool.protocol.CopyOrder;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -50,6 +51,11 @@ public final class QueryTable {
     private volatile Redefinitions redefinitions = Redefinitions.INITIAL;
     private long expiredCount;
     private long latestAnsweredVersion;
+    private long latestChangeVersion;
+
+    /** The time of the entry that is being applied; 0 in entries before version 5 of the log. */
+    private long entryMicros;
+
     private @Nullable Membership membership;
     private volatile @Nullable CatalogSnapshot catalog;
 
@@ -62,6 +68,7 @@ public final class QueryTable {
             List<Active> active,
             List<Finished> finished,
             long latestAnsweredVersion,
+            long latestChangeVersion,
             @Nullable UserState users,
             @Nullable SessionState sessions,
             @Nullable ViewState views,
@@ -75,6 +82,10 @@ public final class QueryTable {
     /** Applies a command that committed in the given term, and returns the record that it created, if any. */
     synchronized Optional<QueryRecord> apply(Command command, long term) {
         return switch (command) {
+            case Command.SetTime time -> {
+                entryMicros = time.epochMicros();
+                yield Optional.empty();
+            }
             case Command.Submit submit -> submitQuery(submit);
             case Command.Finish finish ->
                 finish.leaderTerm() == term && finish.membershipVersion() == getMembershipVersion()
@@ -276,6 +287,7 @@ public final class QueryTable {
                 List.copyOf(activeQueries.values()),
                 List.copyOf(finishedQueries.values()),
                 latestAnsweredVersion,
+                latestChangeVersion,
                 users,
                 sessions,
                 views,
@@ -304,6 +316,7 @@ public final class QueryTable {
         copyOrder = Objects.requireNonNullElse(snapshot.copyOrder(), CopyOrder.INITIAL);
         expiredCount = snapshot.expiredCount();
         latestAnsweredVersion = snapshot.latestAnsweredVersion();
+        latestChangeVersion = snapshot.latestChangeVersion();
         membership = snapshot.membership();
         restoreState =
                 Objects.requireNonNullElse(snapshot.restoreState(), RestoreState.createInitial(getMembershipVersion()));
@@ -385,12 +398,25 @@ public final class QueryTable {
         followObjects(previousViews);
     }
 
-    /** No answer has the changed rows, so they start above every answered snapshot. Version 1 is that of an empty new table. */
+    /**
+     * Returns the first snapshot version that has the change which is being applied. It is the entry's time, unless an answer or an
+     * earlier change has reached that.
+     */
+    private long takeChangeVersion() {
+        if (entryMicros == 0) {
+            return latestAnsweredVersion + 1;
+        }
+        latestChangeVersion = Math.max(entryMicros, Math.max(latestAnsweredVersion, latestChangeVersion) + 1);
+        return latestChangeVersion;
+    }
+
     private void changeViews(Command.ChangeViews change) {
         ViewState previous = views;
-        views = views.apply(change, Math.max(latestAnsweredVersion, 1) + 1);
+        long version = takeChangeVersion();
+        views = views.apply(change, Math.max(version, SavedTable.BEFORE_CREATION_VERSION + 1))
+                .limitHistories(entryMicros != 0);
         if (views.definitionVersion() != previous.definitionVersion()) {
-            redefinitions = redefinitions.addViewChanges(previous, views, latestAnsweredVersion + 1);
+            redefinitions = redefinitions.addViewChanges(previous, views, version);
             followObjects(previous);
         }
     }
@@ -440,7 +466,7 @@ public final class QueryTable {
                             change.topology(),
                             change.leavingCoordinators(),
                             change.sites(),
-                            latestAnsweredVersion);
+                            takeChangeVersion() - 1);
             restoreState = restoreState.addChange(
                     new ChangeId(version, change.nonce()),
                     previousSites,
@@ -471,7 +497,7 @@ public final class QueryTable {
         if (catalog == null) {
             catalog = next;
         } else if (membership != null && next.version() > catalog.version() && next.descendsFrom(catalog.computeId())) {
-            redefinitions = redefinitions.addCatalogChanges(catalog, next, latestAnsweredVersion + 1);
+            redefinitions = redefinitions.addCatalogChanges(catalog, next, takeChangeVersion());
             catalog = next;
             changeMembership(new Command.ChangeMembership(
                     membership.version(),

@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.ratis.conf.RaftProperties;
@@ -81,6 +82,7 @@ final class RaftNode implements AutoCloseable {
     private final NodeConfig config;
     private final LiveTopology topology;
     private final RatisStateMachine stateMachine;
+    private final LongSupplier entryClock;
     private final CoordinatorPeers peers;
     private final RecoveryGate gate;
     private final RaftTransport transport;
@@ -107,11 +109,13 @@ final class RaftNode implements AutoCloseable {
             LiveTopology topology,
             RatisStateMachine stateMachine,
             ProgressMarker marker,
-            boolean isRestored)
+            boolean isRestored,
+            LongSupplier entryClock)
             throws IOException {
         this.config = config;
         this.topology = topology;
         this.stateMachine = stateMachine;
+        this.entryClock = entryClock;
         // Binding the port first keeps a second process of this node from changing the files.
         peers = new CoordinatorPeers(config, topology, NodeAddress::raftPort);
         try {
@@ -427,7 +431,7 @@ final class RaftNode implements AutoCloseable {
                 .setServerId(RaftPeerId.valueOf(config.name()))
                 .setGroupId(GROUP_ID)
                 .setCallId(nextCallId.incrementAndGet())
-                .setMessage(Message.valueOf(ByteString.copyFrom(entry)))
+                .setMessage(Message.valueOf(ByteString.copyFrom(LogFormat.addTime(entry, entryClock.getAsLong()))))
                 .setType(RaftClientRequest.writeRequestType())
                 .build();
         try {

@@ -77,6 +77,8 @@ class RatisStateMachine extends BaseStateMachine {
         /** The leader's snapshot is about to replace entries that this node has not applied. */
         default void beforeSnapshotInstallation() {}
 
+        default void onEntryTime(long epochMicros) {}
+
         void onSnapshotRestored();
 
         void onIndexApplied(long index);
@@ -211,7 +213,9 @@ class RatisStateMachine extends BaseStateMachine {
         try (InputStream input = entry.getStateMachineLogEntry().getLogData().newInput()) {
             for (Command command : LogFormat.decodeEntry(input)) {
                 table.apply(command, entry.getTerm()).ifPresent(listener::onQueryChanged);
-                if (!(command instanceof Command.Barrier || command instanceof Command.Expire)) {
+                if (command instanceof Command.SetTime time) {
+                    listener.onEntryTime(time.epochMicros());
+                } else if (!(command instanceof Command.Barrier || command instanceof Command.Expire)) {
                     lastChange = TermIndex.valueOf(entry);
                 }
             }

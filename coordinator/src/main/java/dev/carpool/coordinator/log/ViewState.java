@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,6 +36,12 @@ public record ViewState(
         List<Long> recentNonces) {
     static final ViewState INITIAL = new ViewState(1, Map.of(), Map.of(), 1, List.of());
     private static final int MAX_NONCE_COUNT = 1024;
+
+    /** Bounds the memory that the past revisions of all tables take, to about 10 MB. */
+    static final int MAX_REVISION_COUNT = 100_000;
+
+    /** Entries before version 5 of the log kept this many past revisions of a table, which decided some of their outcomes. */
+    private static final int UNDATED_HISTORY_SIZE = 64;
 
     public ViewState {
         // Snapshots before version 4 of the query log lack these components.
@@ -156,6 +163,22 @@ public record ViewState(
         }
         return createNext(
                 views, Objects.requireNonNullElse(change.schemas(), schemasByName), !changesOnlyRows, change.nonce());
+    }
+
+    /** Past the limit, the table with the most revisions loses the oldest tenth, so that its writer takes none from other tables. */
+    ViewState limitHistories(boolean isEntryDated) {
+        List<View> tables = viewsByName.values().stream().filter(View::isTable).toList();
+        IntSummaryStatistics sizes = tables.stream()
+                .mapToInt(table -> table.getTable().history().size())
+                .summaryStatistics();
+        if (isEntryDated ? sizes.getSum() <= MAX_REVISION_COUNT : sizes.getMax() <= UNDATED_HISTORY_SIZE) {
+            return this;
+        }
+        int maxSize = isEntryDated ? sizes.getMax() * 9 / 10 : UNDATED_HISTORY_SIZE;
+        Map<String, View> views = new TreeMap<>(viewsByName);
+        tables.forEach(table ->
+                views.put(table.name(), table.withTable(table.getTable().limitHistory(maxSize))));
+        return new ViewState(version, views, schemasByName, definitionVersion, recentNonces);
     }
 
     private Optional<View> findById(View view) {

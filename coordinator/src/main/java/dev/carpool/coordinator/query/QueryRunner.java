@@ -116,6 +116,7 @@ final class QueryRunner implements AutoCloseable {
             leaderTerm = current;
         }
         current.updateMembership(membership);
+        current.getScheduler().findVersionMicros().ifPresent(log.getClock()::setClusterMicros);
         current.startNewQueries();
         if (expiredCount.isPresent()) {
             // If this append fails, the next one covers it.

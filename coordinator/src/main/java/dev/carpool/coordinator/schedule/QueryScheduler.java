@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -30,6 +31,11 @@ public interface QueryScheduler extends AutoCloseable {
     /** Returns what a query has cost in this term, or zero if it has finished. */
     default Usage getUsage(long queryId) {
         return Usage.NONE;
+    }
+
+    /** Returns the version that a new snapshot would get, once a hub has reported its clock. */
+    default OptionalLong findVersionMicros() {
+        return OptionalLong.empty();
     }
 
     /** Announces the queries of an earlier term. They have waited already, and their transfers may be running. */

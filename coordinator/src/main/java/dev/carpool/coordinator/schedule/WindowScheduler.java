@@ -23,6 +23,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -159,6 +160,11 @@ final class WindowScheduler implements QueryScheduler {
             loop.execute(() -> tracker.submit(query));
         }
         return query.outcome;
+    }
+
+    @Override
+    public OptionalLong findVersionMicros() {
+        return cluster.getClock().findVersionMicros();
     }
 
     @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
@@ -16,6 +17,8 @@ import dev.carpool.transport.security.CertificateAuthority;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -61,6 +64,27 @@ class QueryLogTest {
     }
 
     @Test
+    void leaderDatesAChangeByItsClock() {
+        NodeConfig config = createConfig();
+        try (QueryLog log = QueryLog.start(config, new LiveTopology(config), new QueryLog.OutcomeListener() {
+            @Override
+            public void recordOutcome(QueryRecord.Active query, Outcome outcome) {}
+
+            @Override
+            public void synchronizeOutcomes() {}
+        })) {
+            log.addCommitMark("hub-1", 1, CommitIndexStore.Marks.NONE, false);
+            log.commit(new Command.ChangeMembership(0, 0, config.topology(), List.of(), IntRanges.of(0, 1)));
+            long beforeMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+
+            log.commit(new Command.ChangeMembership(1, 0, config.topology(), List.of(), IntRanges.of(0)));
+
+            assertThat(log.getTable().findMembership().orElseThrow().getSitesVersion())
+                    .isBetween(beforeMicros, ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
+        }
+    }
+
+    @Test
     void closedNodeRefusesAnAppendAsUnavailable() throws IOException {
         NodeConfig config = createConfig();
         try (ProgressMarker marker = new ProgressMarker(config.bootstrapMarker())) {
@@ -69,7 +93,8 @@ class QueryLogTest {
                     new LiveTopology(config),
                     new RatisStateMachine(new QueryTable(), new RaftTransportTest.IgnoringListener(), 5),
                     marker,
-                    false);
+                    false,
+                    () -> 1);
             node.start();
             node.close();
 

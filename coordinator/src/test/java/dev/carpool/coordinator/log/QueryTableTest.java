@@ -168,9 +168,9 @@ class QueryTableTest {
     }
 
     @Test
-    void entriesAreWrittenInFormat4AndAlsoReadInFormat1() throws IOException {
+    void entriesAreWrittenInFormat5AndAlsoReadInFormat1() throws IOException {
         byte[] entry = LogFormat.encodeEntry(List.of(LogFormat.encodeCommand(new Command.Cancel(7, 1))));
-        assertThat(entry[0]).isEqualTo((byte) 4);
+        assertThat(entry[0]).isEqualTo((byte) 5);
 
         entry[0] = 1;
         assertThat(LogFormat.decodeEntry(new ByteArrayInputStream(entry))).containsExactly(new Command.Cancel(7, 1));

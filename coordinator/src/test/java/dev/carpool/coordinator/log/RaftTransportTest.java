@@ -103,7 +103,8 @@ class RaftTransportTest {
                 new LiveTopology(followerConfig),
                 stateMachine,
                 new ProgressMarker(followerConfig.bootstrapMarker()),
-                false);
+                false,
+                () -> 1);
         follower.start();
         follower.openGate();
         NodeConfig leaderConfig = createConfig("leader", topology);

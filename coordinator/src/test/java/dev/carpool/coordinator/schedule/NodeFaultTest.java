@@ -79,6 +79,22 @@ class NodeFaultTest {
                 .isStrictlyBetween(earlierVersion, simulation.loop.getTrueEpochMicros());
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void answerWithoutSitesIgnoresALeaderThatStartsFarAhead(boolean doesHubShareClock) {
+        simulation = new TestingSimulation(1, 1, Map.of());
+        simulation.hubs.sitesWithReportedClock = IntRanges.range(0, TestingHubs.SITE_COUNT + 1);
+        simulation.loop.setClockOffset(DAY);
+        simulation.hubs.hubs.values().forEach(hub -> hub.clockOffset = doesHubShareClock ? DAY : Duration.ZERO);
+        simulation.replaceLeader();
+        simulation.runFor(SECOND);
+
+        Submission submission = simulation.submit("SELECT 1", Sites.NONE);
+        simulation.runFor(SECOND);
+
+        assertThat(Math.abs(getVersionOffsetMicros(submission))).isLessThan(MINUTE_MICROS);
+    }
+
     @Test
     void versionsIgnoreAClockFarAheadThatASiteSharesWithOneHub() {
         simulation.hubs.hubs.get("hub-1").clockOffset = DAY;

@@ -37,12 +37,16 @@ public record Membership(
         return new Membership(version, topology, List.of(), List.of(new SiteSet(0, sites)));
     }
 
-    /** Returns the next membership, in which the snapshots above answeredVersion cover the given sites. */
+    /** Returns the next membership, in which the snapshots above lastUnchangedVersion cover the given sites. */
     public Membership change(
-            long newVersion, Topology newTopology, List<NodeAddress> leaving, IntRanges sites, long answeredVersion) {
+            long newVersion,
+            Topology newTopology,
+            List<NodeAddress> leaving,
+            IntRanges sites,
+            long lastUnchangedVersion) {
         List<SiteSet> sets = new ArrayList<>(siteSets);
         if (!sites.equals(getSites())) {
-            sets.add(new SiteSet(Math.max(answeredVersion, getSitesVersion()) + 1, sites));
+            sets.add(new SiteSet(Math.max(lastUnchangedVersion, getSitesVersion()) + 1, sites));
         }
         return new Membership(
                 newVersion,

@@ -1,8 +1,9 @@
 package dev.carpool.core.query;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,10 +24,36 @@ public record SavedTable(
     /** The version of the empty revision that precedes a table's creation. */
     public static final long BEFORE_CREATION_VERSION = 1;
 
-    private static final int MAX_HISTORY_SIZE = 64;
+    /**
+     * The snapshots from {@code version} up to the next revision. They have the first prefixLength files of that revision, then
+     * {@code files}, and then its last suffixLength files.
+     */
+    public record Revision(long version, int prefixLength, List<TableFile> files, int suffixLength) {
+        static Revision computeDifference(long version, List<TableFile> files, List<TableFile> nextFiles) {
+            int prefixLength = countCommonFiles(files, nextFiles);
+            List<TableFile> rest = files.subList(prefixLength, files.size());
+            int suffixLength = countCommonFiles(
+                    rest.reversed(),
+                    nextFiles.subList(prefixLength, nextFiles.size()).reversed());
+            return new Revision(
+                    version, prefixLength, List.copyOf(rest.subList(0, rest.size() - suffixLength)), suffixLength);
+        }
 
-    /** The files of the snapshots from {@code version} up to the next revision. */
-    public record Revision(long version, List<TableFile> files) {}
+        /** Turns the files of the next revision into those of this one. */
+        void restoreFiles(List<TableFile> nextFiles) {
+            nextFiles.subList(prefixLength, nextFiles.size() - suffixLength).clear();
+            nextFiles.addAll(prefixLength, files);
+        }
+
+        private static int countCommonFiles(List<TableFile> left, List<TableFile> right) {
+            int count = 0;
+            while (count < Math.min(left.size(), right.size())
+                    && left.get(count).equals(right.get(count))) {
+                count++;
+            }
+            return count;
+        }
+    }
 
     public static SavedTable createEmpty(List<Integer> notNullIndexes, List<Integer> keyIndexes) {
         return new SavedTable(notNullIndexes, keyIndexes, List.of(), 0, List.of());
@@ -45,30 +72,47 @@ public record SavedTable(
         if (previous != null && previous.files.equals(files)) {
             return previous;
         }
-        Stream<Revision> revisions = previous == null
-                ? Stream.of(new Revision(BEFORE_CREATION_VERSION, List.of()))
-                : previous.streamRevisions();
+        Optional<SavedTable> predecessor = previous == null
+                ? Optional.of(new SavedTable(notNullIndexes, keyIndexes, List.of(), BEFORE_CREATION_VERSION, List.of()))
+                : previous.rewindTo(commitVersion - 1);
+        List<Revision> revisions = new ArrayList<>();
+        predecessor.ifPresent(table -> {
+            revisions.add(Revision.computeDifference(table.version, table.files, files));
+            revisions.addAll(table.history);
+        });
         return new SavedTable(
-                notNullIndexes,
-                keyIndexes,
-                files,
-                commitVersion,
-                revisions
-                        .filter(revision -> revision.version < commitVersion)
-                        .limit(MAX_HISTORY_SIZE)
-                        .toList());
+                notNullIndexes, keyIndexes, files, commitVersion, Collections.unmodifiableList(revisions));
+    }
+
+    /** Returns this table with at most its newest maxSize earlier revisions. */
+    public SavedTable limitHistory(int maxSize) {
+        return history.size() <= maxSize
+                ? this
+                : new SavedTable(notNullIndexes, keyIndexes, files, version, List.copyOf(history.subList(0, maxSize)));
     }
 
     /** Returns the table at a snapshot, without its history; nothing if the history does not reach back to it. */
     public Optional<SavedTable> findRevision(long snapshotVersion) {
-        return streamRevisions()
-                .filter(revision -> revision.version <= snapshotVersion)
-                .findFirst()
-                .map(revision ->
-                        new SavedTable(notNullIndexes, keyIndexes, revision.files, revision.version, List.of()));
+        return rewindTo(snapshotVersion).map(SavedTable::withoutHistory);
     }
 
-    private Stream<Revision> streamRevisions() {
-        return Stream.concat(Stream.of(new Revision(version, files)), history.stream());
+    private Optional<SavedTable> rewindTo(long snapshotVersion) {
+        if (version <= snapshotVersion) {
+            return Optional.of(this);
+        }
+        List<TableFile> pastFiles = new ArrayList<>(files);
+        for (int index = 0; index < history.size(); index++) {
+            Revision revision = history.get(index);
+            revision.restoreFiles(pastFiles);
+            if (revision.version <= snapshotVersion) {
+                return Optional.of(new SavedTable(
+                        notNullIndexes,
+                        keyIndexes,
+                        List.copyOf(pastFiles),
+                        revision.version,
+                        history.subList(index + 1, history.size())));
+            }
+        }
+        return Optional.empty();
     }
 }
