@@ -121,6 +121,40 @@ class LdapTest {
         }
     }
 
+    @Test
+    void userInMoreGroupsThanTheSizeLimitKeepsItsRoleAndBlocksNoRefresh() throws Exception {
+        ldap.addUser("manager", "finance");
+        ldap.addUser("mover", "finance");
+        executeAsOperator(cluster, "CREATE ROLE dissolved LDAP GROUP 'cn=dissolved,dc=example,dc=org'");
+        try (Connection manager = connect(cluster, "manager");
+                Connection mover = connect(cluster, "mover")) {
+            for (int number = 0; number < 6; number++) {
+                ldap.addGroup("project" + number);
+                ldap.changeMember(ModificationType.ADD, "project" + number, "manager");
+            }
+            connect(cluster, "manager").close();
+
+            ldap.changeMember(ModificationType.DELETE, "finance", "mover");
+            TestingCoordinators.waitUntil(
+                    "mover loses its role", () -> getSqlState(mover, COUNT).equals("42P01"));
+            assertThat(queryRows(manager, COUNT)).containsExactly("250");
+            ldap.changeMember(ModificationType.DELETE, "finance", "manager");
+            TestingCoordinators.waitUntil(
+                    "manager loses its role", () -> getSqlState(manager, COUNT).equals("42P01"));
+        }
+    }
+
+    @Test
+    void localPasswordEndsTheSessionsThatTheDirectoryHasAuthenticated() throws Exception {
+        ldap.addUser("noor", "finance");
+        try (Connection noor = connect(cluster, "noor")) {
+            executeAsOperator(cluster, "ALTER ROLE noor PASSWORD 'local'");
+            executeAsOperator(cluster, "ALTER ROLE noor PASSWORD NULL");
+
+            assertThat(getSqlState(noor, "SHOW role")).matches("57P01|08...");
+        }
+    }
+
     /** The certificate names 127.0.0.1 and not localhost, and the JVM's own authorities have not signed it. */
     @ParameterizedTest
     @CsvSource({

@@ -13,7 +13,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
-/** Debian's slapd on loopback, with a certificate for 127.0.0.1. Only a bound client can search it. */
+/** Debian's slapd on loopback, with a certificate for 127.0.0.1. Only a bound client can search it, for up to 5 entries. */
 final class TestingLdap implements AutoCloseable {
     static final String BASE_NAME = "dc=example,dc=org";
     private static final String ADMIN_NAME = "cn=admin," + BASE_NAME;
@@ -49,7 +49,7 @@ final class TestingLdap implements AutoCloseable {
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
                 .start();
         assertThat(openssl.onExit().get(60, TimeUnit.SECONDS).exitValue()).isZero();
-        Files.writeString(directory.resolve("password"), "admin secret\n");
+        Files.writeString(directory.resolve("password"), "service secret\n");
         Path configuration = Files.writeString(directory.resolve("slapd.conf"), """
                 include /etc/ldap/schema/core.schema
                 include /etc/ldap/schema/cosine.schema
@@ -64,6 +64,7 @@ final class TestingLdap implements AutoCloseable {
                 rootdn "%s"
                 rootpw "admin secret"
                 directory %s
+                sizelimit 5
                 access to * by users read by anonymous auth
                 """.formatted(
                         tls.certificateFile(),
@@ -95,6 +96,8 @@ final class TestingLdap implements AutoCloseable {
                 .isTrue();
         admin.bind(ADMIN_NAME, "admin secret");
         admin.add("dn: " + BASE_NAME, "objectClass: domain", "dc: example");
+        // Unlike the administrator, this account is subject to the size limit.
+        addUser("service");
     }
 
     Map<String, String> getSettings(String url) {
@@ -106,7 +109,7 @@ final class TestingLdap implements AutoCloseable {
                 "ldap.base_dn",
                 BASE_NAME,
                 "ldap.bind_dn",
-                ADMIN_NAME,
+                getEntryName("service"),
                 "ldap.bind_password_file",
                 directory.resolve("password").toString(),
                 "ldap.refresh_interval_s",

@@ -51,6 +51,7 @@ final class TestingScheduler implements ResultReader, AutoCloseable {
             null)));
 
     final AtomicInteger pageReadCount = new AtomicInteger();
+    volatile List<Map<String, ?>> siteStatuses = List.of();
     /** The errors of the next page reads. */
     final Queue<ErrorCode> pageReadFailures = new ConcurrentLinkedQueue<>();
     /** The executions that started while isHolding was set. They never finish. */
@@ -133,7 +134,7 @@ final class TestingScheduler implements ResultReader, AutoCloseable {
 
             @Override
             public Map<String, ?> getStatus() {
-                return Map.of("term", term);
+                return Map.of("term", term, "sites", siteStatuses);
             }
 
             @Override

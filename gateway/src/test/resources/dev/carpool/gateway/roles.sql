@@ -110,6 +110,25 @@ bi: SELECT current_user, current_setting('role')
 bi: SET role TO ana
 bi: DISCARD ALL
 bi: SELECT current_user
+bi: SET ROLE ana
+bi: RESET SESSION AUTHORIZATION
+bi: SELECT current_user
+bi: SET ROLE ana
+bi: RESET session_authorization
+bi: SELECT current_user
+bi: SET ROLE ana
+bi: SET session_authorization TO DEFAULT
+bi: SELECT current_user
+bi: SET ROLE ana
+bi: SET SESSION SESSION AUTHORIZATION DEFAULT
+bi: SELECT current_user
+bi: SET ROLE ana
+bi: BEGIN
+bi: SET LOCAL SESSION AUTHORIZATION DEFAULT
+bi: SELECT current_user
+bi: COMMIT
+bi: SELECT current_user
+bi: RESET ROLE
 operator: SET ROLE ana
 operator: CREATE ROLE x
 operator: RESET ROLE
@@ -232,6 +251,31 @@ ana: SELECT * FROM plans.other -- hidden
 operator: ALTER TABLE plans.other OWNER TO ana
 ana: SELECT * FROM plans.other
 ben: SELECT * FROM plans.other -- hidden
+
+-- A statement has the rights that the earlier ones of its transaction have left.
+operator: CREATE ROLE heir IN ROLE ana
+operator: BEGIN
+operator: ALTER ROLE heir NOINHERIT
+operator: SET ROLE heir
+operator: DROP TABLE plans.other -- hidden
+operator: ROLLBACK
+operator: BEGIN
+operator: ALTER ROLE heir NOINHERIT
+operator: SET ROLE heir
+operator: DROP SCHEMA plans CASCADE
+operator: ROLLBACK
+operator: ALTER ROLE heir NOINHERIT
+operator: BEGIN
+operator: GRANT CREATE ON SCHEMA plans TO heir
+operator: SET LOCAL ROLE heir
+operator: CREATE TABLE plans.draft (amount int)
+operator: ROLLBACK
+operator: GRANT heir TO ben WITH ADMIN OPTION
+ben: BEGIN
+ben: REVOKE heir FROM ben
+ben: GRANT heir TO bi
+ben: ROLLBACK
+operator: DROP ROLE heir
 
 -- Removing a role
 operator: DROP ROLE ana

@@ -22,6 +22,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -97,8 +98,10 @@ public final class LdapConnection implements AutoCloseable {
     /**
      * Returns the only entry of a user. The server ignores case and spaces, but the name must match exactly: another
      * spelling would be another role, and escape this one's NOLOGIN and limits.
+     *
+     * @param mappedGroupNames the groups that have a role. The entry may lack the user's other groups.
      */
-    Optional<Entry> findUser(String userName) throws LDAPException {
+    Optional<Entry> findUser(String userName, Set<String> mappedGroupNames) throws LDAPException {
         String attribute = settings.get(LdapSettings.USER_ATTRIBUTE);
         List<SearchResultEntry> entries = findEntries(
                 Filter.createANDFilter(
@@ -113,11 +116,8 @@ public final class LdapConnection implements AutoCloseable {
                 .matcher(settings.get(LdapSettings.GROUP_FILTER))
                 .replaceAll(match -> Matcher.quoteReplacement(
                         Filter.encodeValue(match.group(1).equals("dn") ? entryName : userName)));
-        return Optional.of(new Entry(
-                normalizeName(entryName),
-                findEntries(Filter.create(groupFilter), SearchRequest.NO_ATTRIBUTES).stream()
-                        .map(group -> normalizeName(group.getDN()))
-                        .collect(Collectors.toSet())));
+        return Optional.of(
+                new Entry(normalizeName(entryName), findGroupNames(Filter.create(groupFilter), mappedGroupNames)));
     }
 
     /** Returns whether the password is the entry's. An empty one is not, although LDAP accepts it as an anonymous bind. */
@@ -139,6 +139,28 @@ public final class LdapConnection implements AutoCloseable {
     @Override
     public void close() {
         connection.close();
+    }
+
+    /** A server applies its size limit to the sum of all pages, so past it each mapped group is tested by itself. */
+    private Set<String> findGroupNames(Filter filter, Set<String> mappedGroupNames) throws LDAPException {
+        try {
+            return findEntries(filter, SearchRequest.NO_ATTRIBUTES).stream()
+                    .map(group -> normalizeName(group.getDN()))
+                    .collect(Collectors.toSet());
+        } catch (LDAPException e) {
+            if (!e.getResultCode().equals(ResultCode.SIZE_LIMIT_EXCEEDED)) {
+                throw e;
+            }
+        }
+        Set<String> groupNames = new HashSet<>();
+        for (String name : mappedGroupNames) {
+            // searchForEntry returns null for a group that does not exist.
+            if (DN.isDescendantOf(name, settings.get(LdapSettings.BASE_DN), true)
+                    && connection.searchForEntry(name, SearchScope.BASE, filter, SearchRequest.NO_ATTRIBUTES) != null) {
+                groupNames.add(name);
+            }
+        }
+        return groupNames;
     }
 
     private List<SearchResultEntry> findEntries(Filter filter, String attribute) throws LDAPException {

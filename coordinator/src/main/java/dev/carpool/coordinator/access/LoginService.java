@@ -18,7 +18,6 @@ import dev.carpool.transport.security.ScramVerifier;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -49,6 +48,7 @@ public final class LoginService implements AutoCloseable {
     private final Settings settings;
     private final QueryLog log;
     private final RoleService roles;
+    private final LdapRefresher refresher = new LdapRefresher(this::callWithEntryReader, System::nanoTime);
 
     @FunctionalInterface
     private interface LdapCall<T> {
@@ -138,7 +138,7 @@ public final class LoginService implements AutoCloseable {
             return Optional.empty();
         }
         LdapConnection.Entry entry = callLdap(connection -> {
-                    Optional<LdapConnection.Entry> found = connection.findUser(name);
+                    Optional<LdapConnection.Entry> found = connection.findUser(name, listMappedGroups());
                     return found.isPresent() && connection.checkPassword(found.get(), password)
                             ? found
                             : Optional.<LdapConnection.Entry>empty();
@@ -174,26 +174,28 @@ public final class LoginService implements AutoCloseable {
                 .collect(Collectors.toSet());
     }
 
-    /** While the directory is unavailable, the memberships and the open sessions stay. */
+    private Set<String> listMappedGroups() {
+        return log.getTable().getRoles().rolesByName().values().stream()
+                .map(Role::ldapGroup)
+                .filter(Objects::nonNull)
+                .collect(Collectors.toSet());
+    }
+
+    private int callWithEntryReader(LdapRefresher.Action action) {
+        Set<String> groupNames = listMappedGroups();
+        return callLdap(connection -> action.run(name -> connection.findUser(name, groupNames)));
+    }
+
     private void refreshLdapUsers() {
         try {
             List<Role> signedIn = log.getTable().getRoles().rolesByName().values().stream()
                     .filter(role -> role.ldapEntry() != null)
                     .toList();
-            if (log.findLeaderTerm().isEmpty() || signedIn.isEmpty()) {
+            Map<Role, Optional<LdapConnection.Entry>> entriesByRole =
+                    refresher.findEntries(log.findLeaderTerm().isPresent() ? signedIn : List.of());
+            if (entriesByRole.isEmpty()) {
                 return;
             }
-            Map<Role, Optional<LdapConnection.Entry>> entriesByRole = callLdap(connection -> {
-                Map<Role, Optional<LdapConnection.Entry>> entries = new HashMap<>();
-                for (Role role : signedIn) {
-                    entries.put(
-                            role,
-                            connection
-                                    .findUser(role.name())
-                                    .filter(entry -> entry.distinguishedName().equals(role.ldapEntry())));
-                }
-                return entries;
-            });
             changeRoles((directory, editor) -> entriesByRole.forEach((role, entry) -> {
                 if (role.equals(directory.getState().rolesByName().get(role.name()))) {
                     editor.setLdapUser(

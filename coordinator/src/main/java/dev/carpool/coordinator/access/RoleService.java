@@ -6,7 +6,9 @@ import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.log.QueryRecord;
 import dev.carpool.coordinator.log.UserState;
+import dev.carpool.coordinator.log.ViewState;
 import dev.carpool.coordinator.membership.CatalogService;
+import dev.carpool.coordinator.roles.Rights;
 import dev.carpool.coordinator.roles.RoleDirectory;
 import dev.carpool.coordinator.roles.RoleEditor;
 import dev.carpool.coordinator.roles.RoleState;
@@ -75,7 +77,7 @@ public final class RoleService {
         if (!log.getTable().getUsers().revocations().containsAll(getRevocations())) {
             catalog.synchronizeWithLeader();
         }
-        if (!getDirectory().permitsResult(user.name(), query.queryId(), query.getScope())) {
+        if (!getDirectory().permitsResult(user.name(), query.queryId(), query.getScope(), this::isOwner)) {
             throw fail(
                     ErrorCode.INSUFFICIENT_PRIVILEGE,
                     "permission denied for query %d: a privilege was revoked after its submission",
@@ -89,7 +91,7 @@ public final class RoleService {
      * @return false if nothing has changed, because the roles, the users or the views were not those that the editor began with
      */
     boolean tryCommit(RoleDirectory base, RoleEditor editor, Command.@Nullable ChangeViews views) {
-        RoleState.Change change = editor.createChange();
+        RoleState.Change change = editor.createExactChange();
         Revocations revocations =
                 Revocations.ofKeys(editor.getRevokedKeys(), ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
         log.commit(
@@ -101,5 +103,16 @@ public final class RoleService {
             users.publishToCoordinators();
         }
         return true;
+    }
+
+    private boolean isOwner(Rights rights, String objectId) {
+        ViewState views = log.getTable().getViews();
+        return views.viewsByName().values().stream()
+                        .anyMatch(view -> view.id().equals(objectId)
+                                && (view.isTable()
+                                        ? rights.isOwner(view.ownerName())
+                                        : rights.isViewOwner(view.ownerName())))
+                || views.schemasByName().values().stream()
+                        .anyMatch(schema -> schema.id().equals(objectId) && rights.isOwner(schema.ownerName()));
     }
 }

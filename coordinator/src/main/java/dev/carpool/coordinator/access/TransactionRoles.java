@@ -11,6 +11,7 @@ import dev.carpool.coordinator.roles.RoleDirectory;
 import dev.carpool.coordinator.roles.RoleEditor;
 import dev.carpool.coordinator.roles.RoleStatements;
 import dev.carpool.core.ErrorCode;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -24,7 +25,9 @@ final class TransactionRoles {
     private final String userName;
     private final Supplier<Map<String, String>> ownersByObjectId;
     private String roleName;
-    private boolean isReplaying = true;
+    /** The roles against which the next change is checked; null for those with every change so far. */
+    private @Nullable RoleDirectory checkedDirectory;
+
     private @Nullable RoleEditor editor;
     private @Nullable RoleDirectory edited;
 
@@ -34,25 +37,28 @@ final class TransactionRoles {
         this.userName = userName;
         this.ownersByObjectId = ownersByObjectId;
         roleName = userName;
+        checkedDirectory = committed;
     }
 
     /** Sets the role of the transaction's following changes. */
     void setRole(String newRoleName) {
         roleName = newRoleName;
+        checkedDirectory = getDirectory();
     }
 
     /** Ends the transaction's changes, and sets the role of its next statement. */
     void finishChanges(String newRoleName) {
         roleName = newRoleName;
-        isReplaying = false;
+        checkedDirectory = null;
     }
 
     /**
-     * Returns the current role's rights. Indexing the edited roles after each change would be quadratic, so a change is
-     * checked against the committed ones if they have its role.
+     * Returns the current role's rights. Indexing the edited roles after each change would be quadratic, so they are indexed
+     * only after SET ROLE, and after a change of the user's own memberships.
      */
     Rights getRights() {
-        return (isReplaying && committed.hasRole(roleName) ? committed : getDirectory()).getRights(userName, roleName);
+        return Objects.requireNonNullElseGet(checkedDirectory, this::getDirectory)
+                .getRights(userName, roleName);
     }
 
     RoleDirectory getDirectory() {
@@ -69,6 +75,12 @@ final class TransactionRoles {
         }
         edited = null;
         new RoleStatements(editor, userName, rights, ownersByObjectId, service.getRevocations()).applyChange(change);
+        if (checkedDirectory != null
+                && !rights.isOperator()
+                && change instanceof RoleChange.Membership membership
+                && !Collections.disjoint(membership.memberNames(), checkedDirectory.listMemberships(userName))) {
+            checkedDirectory = getDirectory();
+        }
     }
 
     /** Throws unless the current role may set another, which it needs to give that one an object. */

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The users in the query log.
@@ -30,16 +31,23 @@ public record UserState(
     }
 
     /**
-     * A user, and the first query that it may read. Earlier queries under its name were those of a removed user, or
-     * ran with other privileges.
+     * A user and its queries.
+     *
+     * @param firstQueryId the first query whose result it may read. Earlier ones ran with other privileges, or are not its own.
+     * @param firstOwnQueryId the first query that is not of a removed user of its name; null in snapshots that predate it
      */
-    public record Entry(User user, long firstQueryId) {}
+    public record Entry(
+            User user, long firstQueryId, @Nullable Long firstOwnQueryId) {
+        long getFirstOwnQueryId() {
+            return Objects.requireNonNullElse(firstOwnQueryId, firstQueryId);
+        }
+    }
 
     /** Returns the state before the first change, in which each user owns every query under its name. */
     static UserState ofConfigured(List<User> users) {
         return new UserState(
                 0,
-                users.stream().collect(Collectors.toMap(User::name, user -> new Entry(user, 0))),
+                users.stream().collect(Collectors.toMap(User::name, user -> new Entry(user, 0, 0L))),
                 Map.of(),
                 Revocations.NONE);
     }
@@ -62,6 +70,12 @@ public record UserState(
             return version == 0 ? 0 : Long.MAX_VALUE;
         }
         return entry.user().privileges().equals(user.privileges()) ? entry.firstQueryId() : Long.MAX_VALUE;
+    }
+
+    /** Returns the first query that is not of a removed user of this name. */
+    public long getFirstOwnQueryId(String name) {
+        Entry entry = entriesByName.get(name);
+        return entry != null ? entry.getFirstOwnQueryId() : version == 0 ? 0 : Long.MAX_VALUE;
     }
 
     UserState addRevocations(Revocations added) {
@@ -103,7 +117,8 @@ public record UserState(
                             && user.privileges().equals(Privileges.ALL)
                     : old.user().privileges().equals(user.privileges());
             long firstQueryId = !keepsQueries ? nextQueryId : old == null ? 0 : old.firstQueryId();
-            entries.put(user.name(), new Entry(user, firstQueryId));
+            entries.put(
+                    user.name(), new Entry(user, firstQueryId, old == null ? firstQueryId : old.getFirstOwnQueryId()));
         }
         return new UserState(
                 Math.max(change.minVersion(), version + 1),

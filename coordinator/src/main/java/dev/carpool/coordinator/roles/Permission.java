@@ -40,6 +40,11 @@ public record Permission(
         return kind != ObjectKind.ROLE && kind != ObjectKind.SOURCE_TABLE;
     }
 
+    /** Returns whether its loss closes all of a role's results, which do not record the roles and source tables that they used. */
+    boolean affectsAllResults() {
+        return isMembership() || kind == ObjectKind.SOURCE_TABLE;
+    }
+
     boolean refersToRole(String name) {
         return grantee.equals(name) || (kind == ObjectKind.ROLE && objectId.equals(name));
     }

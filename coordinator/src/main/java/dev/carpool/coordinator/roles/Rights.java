@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -87,11 +88,8 @@ public final class Rights {
     public IntRanges getTableSites(TableSchema table) {
         IntRanges sites = getSites(privileges);
         for (ColumnSchema column : hasUniformSites ? List.<ColumnSchema>of() : privileges.filterColumns(table)) {
-            sites = sites.intersect(contributions.stream()
-                    .filter(contribution ->
-                            contribution.allowsColumns(table.declaredName(), List.of(column.declaredName())))
-                    .map(Rights::getSites)
-                    .reduce(IntRanges.EMPTY, IntRanges::union));
+            sites = sites.intersect(
+                    findColumnSites(table.declaredName(), column.declaredName()).orElse(IntRanges.EMPTY));
         }
         return sites;
     }
@@ -120,6 +118,13 @@ public final class Rights {
         return objectGrants.containsKey(new ObjectPrivilege(kind, objectId, privilege));
     }
 
+    /** Returns whether a grant lets the role read a view or a saved table, or use a schema. */
+    boolean hasReadGrant(String objectId) {
+        return hasGrant(Permission.ObjectKind.VIEW, objectId, Privilege.SELECT)
+                || hasGrant(Permission.ObjectKind.SAVED_TABLE, objectId, Privilege.SELECT)
+                || hasGrant(Permission.ObjectKind.SCHEMA, objectId, Privilege.USAGE);
+    }
+
     /** Returns whether the present owner of a view has granted it. */
     public boolean hasViewGrant(String viewId, String ownerName) {
         Grant grant = objectGrants.get(new ObjectPrivilege(Permission.ObjectKind.VIEW, viewId, Privilege.SELECT));
@@ -133,6 +138,33 @@ public final class Rights {
 
     public static IntRanges getSites(Privileges privileges) {
         return Objects.requireNonNullElse(privileges.sites(), IntRanges.ALL);
+    }
+
+    /** Returns whether these rights have every inherited role and every source column of other, at the same sites. */
+    boolean includes(Rights other) {
+        return other.limitsByInheritedRole.entrySet().stream()
+                        .allMatch(role -> Optional.ofNullable(limitsByInheritedRole.get(role.getKey()))
+                                .filter(limit -> limit.containsAll(role.getValue()))
+                                .isPresent())
+                && other.contributions.stream().allMatch(this::includesContribution);
+    }
+
+    /** A contribution of all tables is a user's definition, which an inherited role implies. */
+    private boolean includesContribution(Privileges contribution) {
+        return contribution.tables() == null
+                || contribution.tables().entrySet().stream()
+                        .allMatch(table -> table.getValue().stream()
+                                .allMatch(column -> findColumnSites(table.getKey(), column)
+                                        .filter(sites -> sites.containsAll(getSites(contribution)))
+                                        .isPresent()));
+    }
+
+    /** Returns the sites at which a column of a source table is visible; nothing if it has not been granted. */
+    private Optional<IntRanges> findColumnSites(String tableName, String columnName) {
+        return contributions.stream()
+                .filter(contribution -> contribution.allowsColumns(tableName, List.of(columnName)))
+                .map(Rights::getSites)
+                .reduce(IntRanges::union);
     }
 
     private void addGrants(String grantee, IntRanges sites) {

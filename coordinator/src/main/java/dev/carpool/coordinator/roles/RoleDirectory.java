@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -101,8 +102,13 @@ public final class RoleDirectory {
         });
     }
 
-    /** Returns whether a user still has every right on which the result of one of its queries depends. */
-    public boolean permitsResult(String userName, long queryId, @Nullable ResultScope scope) {
+    /**
+     * Returns whether a user still has every right on which the result of one of its queries depends.
+     *
+     * @param isOwner tells whether a role owns the object of an id
+     */
+    public boolean permitsResult(
+            String userName, long queryId, @Nullable ResultScope scope, BiPredicate<Rights, String> isOwner) {
         if (scope == null) {
             return queryId >= state.getFirstRoleQueryId(userName);
         }
@@ -115,11 +121,8 @@ public final class RoleDirectory {
                 && scope.objectIdsByRole().entrySet().stream()
                         .allMatch(entry -> queryId >= state.getFirstRoleQueryId(entry.getKey())
                                 && entry.getValue().stream()
-                                        .allMatch(id -> queryId
-                                                >= state.getFirstObjectQueryId(
-                                                        id,
-                                                        getRights(entry.getKey())
-                                                                .getGranteeNames())));
+                                        .allMatch(
+                                                id -> permitsObject(getRights(entry.getKey()), id, queryId, isOwner)));
     }
 
     /** Returns the roles of which a role is a direct or indirect member, itself included. */
@@ -140,6 +143,13 @@ public final class RoleDirectory {
     /** Returns the roles that a role may set, itself included, with the site limit of its memberships in each. */
     Map<String, IntRanges> getMemberships(String name) {
         return membershipCache.get(name, _ -> findMemberships(name, getOwnSiteLimit(name), false));
+    }
+
+    private boolean permitsObject(Rights rights, String objectId, long queryId, BiPredicate<Rights, String> isOwner) {
+        return queryId >= state.getFirstOwnerQueryId(objectId)
+                && (queryId >= state.getFirstGrantQueryId(objectId, rights.getGranteeNames())
+                        || rights.hasReadGrant(objectId)
+                        || isOwner.test(rights, objectId));
     }
 
     private Optional<IntRanges> findSiteLimit(String userName, String roleName) {

@@ -5,6 +5,7 @@ import static dev.carpool.sql.value.SqlErrors.fail;
 import dev.carpool.coordinator.roles.Permission.ObjectKind;
 import dev.carpool.core.ErrorCode;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -47,7 +48,28 @@ public final class RoleEditor {
                         .toList(),
                 Set.copyOf(droppedNames),
                 List.copyOf(addedGrants.values()),
-                Set.copyOf(removedPermissions));
+                Set.copyOf(removedPermissions),
+                null);
+    }
+
+    /** Like {@link #createChange}, but closes no result of a role that keeps a revoked right through another grant. */
+    public RoleState.Change createExactChange() {
+        RoleState.Change change = createChange();
+        Set<String> grantees = removedPermissions.stream()
+                .filter(Permission::affectsAllResults)
+                .map(Permission::grantee)
+                .collect(Collectors.toSet());
+        if (grantees.isEmpty()) {
+            return change;
+        }
+        RoleDirectory next = directory.withState(directory.getState().apply(change, 0));
+        Collection<String> candidates = grantees.contains(Permission.PUBLIC)
+                ? directory.listRoleNames()
+                : directory.getState().findHeirs(grantees);
+        return change.withNarrowedNames(candidates.stream()
+                .filter(name ->
+                        !directory.hasRole(name) || !next.getRights(name).includes(directory.getRights(name)))
+                .collect(Collectors.toSet()));
     }
 
     /** Returns the keys of the grants, attributes and passwords that no restore may bring back. */
@@ -135,7 +157,9 @@ public final class RoleEditor {
         if (old.scramVerifier() != null && !old.scramVerifier().equals(role.scramVerifier)) {
             revokedKeys.add(old.getPasswordRevocationKey());
         }
-        if (role.scramVerifier != null) {
+        if (role.scramVerifier != null && role.ldapEntry != null) {
+            // The directory is no longer asked about the sessions that it has authenticated.
+            role.loginSerial = createSerial();
             role.ldapEntry = null;
         }
         if (old.ldapEntry() != null && role.ldapEntry == null) {

@@ -6,12 +6,14 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The roles and grants in the query log. The memberships form no cycle.
@@ -29,13 +31,27 @@ public record RoleState(
     public static final RoleState INITIAL = new RoleState(0, Map.of(), List.of(), Map.of(), List.of());
     private static final int MAX_NONCE_COUNT = 1024;
 
-    /** The difference between two states. */
+    /**
+     * The difference between two states.
+     *
+     * @param narrowedNames the roles that lose a membership or a privilege on a source table by removedPermissions. If it is
+     *     null, as in entries that predate it, these are all roles that had one of those permissions.
+     */
     public record Change(
             long nonce,
             List<Role> storedRoles,
             Set<String> droppedNames,
             List<Grant> addedGrants,
-            Set<Permission> removedPermissions) {
+            Set<Permission> removedPermissions,
+            @Nullable Set<String> narrowedNames) {
+        Change(List<Role> storedRoles, Set<String> droppedNames, Set<Permission> removedPermissions) {
+            this(0, storedRoles, droppedNames, List.of(), removedPermissions, null);
+        }
+
+        Change withNarrowedNames(Set<String> names) {
+            return new Change(nonce, storedRoles, droppedNames, addedGrants, removedPermissions, names);
+        }
+
         public boolean isEmpty() {
             return storedRoles.isEmpty()
                     && droppedNames.isEmpty()
@@ -61,11 +77,16 @@ public record RoleState(
                 firstQueryIds.getOrDefault("role " + Permission.PUBLIC, 0L));
     }
 
-    /** Returns the first query after an object last changed its owner, or was revoked from one of the grantees. */
-    long getFirstObjectQueryId(String objectId, Set<String> grantees) {
+    /** Returns the first query after an object last changed its owner. */
+    long getFirstOwnerQueryId(String objectId) {
+        return firstQueryIds.getOrDefault("object " + objectId, 0L);
+    }
+
+    /** Returns the first query after an object was last revoked from one of the grantees. */
+    long getFirstGrantQueryId(String objectId, Set<String> grantees) {
         return grantees.stream()
                 .mapToLong(grantee -> firstQueryIds.getOrDefault("grant " + objectId + " " + grantee, 0L))
-                .reduce(firstQueryIds.getOrDefault("object " + objectId, 0L), Math::max);
+                .reduce(0, Math::max);
     }
 
     /** Returns the next state, in which results before nextQueryId are closed to whoever has lost a right. */
@@ -84,13 +105,17 @@ public record RoleState(
             }
         }
         for (Permission permission : change.removedPermissions()) {
-            if (permission.isMembership() || permission.kind() == Permission.ObjectKind.SOURCE_TABLE) {
-                narrowedNames.add(permission.grantee());
+            if (permission.affectsAllResults()) {
+                if (change.narrowedNames() == null) {
+                    narrowedNames.add(permission.grantee());
+                }
             } else if (permission.privilege() == Privilege.SELECT || permission.privilege() == Privilege.USAGE) {
                 queryIds.put("grant " + permission.objectId() + " " + permission.grantee(), nextQueryId);
             }
         }
         findHeirs(narrowedNames).forEach(name -> queryIds.put("role " + name, nextQueryId));
+        Objects.requireNonNullElse(change.narrowedNames(), Set.<String>of())
+                .forEach(name -> queryIds.put("role " + name, nextQueryId));
         return new RoleState(
                 version + 1,
                 roles,
@@ -121,10 +146,8 @@ public record RoleState(
         return new RoleState(version, rolesByName, grants, queryIds, recentNonces)
                 .apply(
                         new Change(
-                                0,
                                 List.of(),
                                 replacedNames,
-                                List.of(),
                                 findPermissions(
                                         grant -> replacedNames.stream().anyMatch(grant.permission()::refersToRole))),
                         nextQueryId);
@@ -179,10 +202,8 @@ public record RoleState(
             }
         }
         Change change = new Change(
-                0,
                 storedRoles,
                 Set.of(),
-                List.of(),
                 findPermissions(grant -> revocations.containsKey(grant.getRevocationKey())
                         || revokedNames.stream().anyMatch(grant.permission()::refersToRole)));
         return change.isEmpty() ? this : apply(change, nextQueryId);
@@ -198,7 +219,7 @@ public record RoleState(
     }
 
     /** Returns the given roles, and those that inherit their privileges. */
-    private Set<String> findHeirs(Set<String> names) {
+    Set<String> findHeirs(Set<String> names) {
         Set<String> found = new HashSet<>(names);
         for (int previousCount = 0; previousCount < found.size(); ) {
             previousCount = found.size();

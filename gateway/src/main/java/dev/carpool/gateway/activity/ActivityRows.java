@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,7 @@ final class ActivityRows {
     private ActivityRows() {}
 
     /** Returns one partition for each hour of finished queries, and one for the running ones. */
-    static List<Partition> mapQueries(QueryHistory.Scan scan) {
+    static List<Partition> mapQueries(QueryHistory.Scan scan, UnaryOperator<JsonNode> redactor) {
         LoadingCache<String, SqlSummary> summaries = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .maximumSize(MAX_SUMMARY_COUNT)
@@ -42,8 +43,8 @@ final class ActivityRows {
                                 .formatted(Instant.ofEpochMilli(hourMs), Instant.ofEpochMilli(hourMs + HOUR_MS)),
                         Lists.map(
                                 parts,
-                                part -> consumer ->
-                                        part.readRecords(record -> consumer.accept(mapQuery(record, summaries)))))));
+                                part -> consumer -> part.readRecords(
+                                        record -> consumer.accept(mapQuery(redactor.apply(record), summaries)))))));
         partitions.addAll(mapRecords(scan.running(), record -> mapQuery(record, summaries)));
         return partitions;
     }

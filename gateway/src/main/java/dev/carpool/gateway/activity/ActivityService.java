@@ -1,5 +1,6 @@
 package dev.carpool.gateway.activity;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.carpool.coordinator.CoordinatorNode;
 import dev.carpool.coordinator.audit.AuditLog;
@@ -45,7 +46,8 @@ public final class ActivityService {
             @Override
             public List<Partition> readTable(String tableName) {
                 return switch (tableName) {
-                    case "carpool.queries" -> ActivityRows.mapQueries(scanHistory(user, viewer));
+                    case "carpool.queries" ->
+                        ActivityRows.mapQueries(scanHistory(user, viewer), record -> redactRecord(user, record));
                     case "carpool.sites" ->
                         ActivityRows.mapSites(getClusterStatus(user, roleName).path("sites"));
                     default -> ActivityRows.mapSessions(sessions.listSessions(viewer));
@@ -65,13 +67,29 @@ public final class ActivityService {
         };
     }
 
-    /** Returns the first query id that is not of an earlier user of this name, or of one with other privileges. */
+    /** Returns the first query id that is not of an earlier user or role of this name. */
     public long getFirstQueryId(User user) {
         QueryTable table = services.log().getTable();
-        return Math.max(table.getFirstQueryId(user), table.getRoles().getFirstRoleQueryId(user.name()));
+        return table.getRoles().findLoginRole(user.name()).isPresent()
+                ? table.getRoles().getFirstOwnQueryId(user.name())
+                : table.getUsers().getFirstOwnQueryId(user.name());
     }
 
-    /** Returns the leader's status, with only the sites that a user may read with a role. */
+    /** Returns a record of the user's history without its error's text, which can quote a value, if a right was lost since. */
+    public JsonNode redactRecord(User user, JsonNode record) {
+        if (user.role() == User.UserRole.OPERATOR || !record.hasNonNull("error_message")) {
+            return record;
+        }
+        QueryTable table = services.log().getTable();
+        long firstQueryId = Math.max(
+                table.getFirstQueryId(user),
+                table.getRoles().getFirstRoleQueryId(record.path("role").asText(user.name())));
+        return record.path("query_id").asLong() >= firstQueryId
+                ? record
+                : record.<ObjectNode>deepCopy().put("error_message", "<insufficient privilege>");
+    }
+
+    /** Returns the leader's status, with only the sites, tables and columns that a user may read with a role. */
     public ObjectNode getClusterStatus(User user, String roleName) {
         RoleDirectory directory = services.queries().getRoles().getDirectory();
         // A login role has its sites from its grants, and none from a definition.
@@ -82,6 +100,12 @@ public final class ActivityService {
         ObjectNode status = (ObjectNode) services.queries().getReports().getReport(SchedulerReports.Topic.STATUS, 0);
         status.withArrayProperty("sites")
                 .removeIf(site -> !privileges.allowsSite(site.path("site_id").asInt()));
+        if (privileges.tables() != null) {
+            HiddenNames hiddenNames = new HiddenNames(
+                    services.queries().getNamespaces().getCatalog(),
+                    directory.getRights(user.name(), roleName).getPrivileges());
+            status.withArrayProperty("sites").forEach(site -> hiddenNames.redactSite((ObjectNode) site));
+        }
         return status;
     }
 

@@ -121,13 +121,14 @@ public final class SessionRegistry {
         return entriesByKey.entrySet().stream()
                 .map(item -> {
                     Entry entry = item.getValue();
+                    SessionActivity activity = entry.session().getActivity();
                     return new Description(
                             item.getKey().processId(),
                             entry.userName(),
                             entry.address().getAddress().getHostAddress(),
                             entry.address().getPort(),
                             entry.startMs(),
-                            entry.session().getActivity());
+                            viewer.roleName() == null ? activity : activity.restrictToRole(viewer.roleName()));
                 })
                 .filter(session ->
                         viewer.maySee(session.usename(), session.activity().roleName()))

@@ -3,6 +3,7 @@ package dev.carpool.gateway.http;
 import dev.carpool.coordinator.CoordinatorNode;
 import dev.carpool.coordinator.audit.AuditLog;
 import dev.carpool.coordinator.audit.RecordFilter;
+import dev.carpool.coordinator.audit.RecordLog;
 import dev.carpool.coordinator.log.QueryTable;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
@@ -62,13 +63,18 @@ public final class HistoryRoutes {
             }
             firstQueryId = activity.getFirstQueryId(user);
         }
+        RecordLog.Page page = services.history()
+                .findQueries(
+                        parseFilter(request, fields, firstQueryId),
+                        table.getActiveQueriesAfter(0),
+                        System.currentTimeMillis());
         return HttpResponse.json(
                 200,
-                services.history()
-                        .findQueries(
-                                parseFilter(request, fields, firstQueryId),
-                                table.getActiveQueriesAfter(0),
-                                System.currentTimeMillis()));
+                new RecordLog.Page(
+                        page.records().stream()
+                                .map(record -> activity.redactRecord(user, record))
+                                .toList(),
+                        page.unreachableCoordinators()));
     }
 
     private void auditRequest(@Nullable User user, String address, String target, Access access, int status) {

@@ -125,7 +125,7 @@ public final class AccessStatements {
         if (view != null && kind.is("view") && view.isTable()) {
             throw fail(ErrorCode.WRONG_OBJECT_TYPE, "\"%s\" is not a view", name);
         } else if (view != null) {
-            changes.add(new AccessChange.RelationOwner(view, ownerName));
+            changes.add(new AccessChange.RelationOwner(AmbiguousNames.requireUnambiguous(relations, view), ownerName));
         } else if (relations.isSourceTable(name)) {
             throw fail(
                     ErrorCode.INSUFFICIENT_PRIVILEGE, "must be owner of table %s, which belongs to its sources", name);

@@ -114,7 +114,9 @@ final class GrantParser {
                     items,
                     names.stream()
                             .flatMap(name -> relations.listRelations(name).stream())
-                            .toList());
+                            .distinct()
+                            .toList(),
+                    true);
         }
         if (cursor.peek().isAnyOf("schema", "database") && !cursor.peek(1).isAnyOf("to", "from", ",", ".")) {
             boolean isSchema = cursor.next().is("schema");
@@ -143,10 +145,11 @@ final class GrantParser {
             throw unsupported("a privilege on anything but tables, views, schemas and the database");
         }
         List<RelationName> names = cursor.parseList(() -> readRelationName(cursor));
-        return () -> resolveRelations(items, names);
+        return () -> resolveRelations(items, names, false);
     }
 
-    private List<Target> resolveRelations(List<Item> items, List<RelationName> names) {
+    /** With isWholeSchema, a name that two relations share stands for both. */
+    private List<Target> resolveRelations(List<Item> items, List<RelationName> names, boolean isWholeSchema) {
         checkPrivileges(items, TABLE_PRIVILEGES, "relation");
         List<Target> targets = new ArrayList<>();
         for (RelationName name : names) {
@@ -156,6 +159,11 @@ final class GrantParser {
                     relations.listRelations(name.schemaName());
                 }
                 throw fail(ErrorCode.UNDEFINED_TABLE, "relation \"%s\" does not exist", name);
+            }
+            if (view != null && isWholeSchema && AmbiguousNames.isAmbiguous(relations, view)) {
+                items.forEach(item -> addSourceTargets(item, name, targets));
+            } else if (view != null) {
+                AmbiguousNames.requireUnambiguous(relations, view);
             }
             for (Item item : items) {
                 if (view == null) {

@@ -162,7 +162,7 @@ public final class Session implements AutoCloseable {
 
     /** Names the statement that runs next, for pg_stat_activity and the history. */
     public void startStatement(StatementSource source) {
-        activity = activity.startStatement(settings, source.messageSql());
+        activity = activity.startStatement(settings, source);
         clusterQueries.setLabel(
                 QueryLabel.of(activity.applicationName(), source.leadingComments(), source.trailingComments()));
     }
@@ -448,6 +448,10 @@ public final class Session implements AutoCloseable {
                         .ifPresent(relations::checkRole);
             }
             settings.assignValue(name, value, isLocal || name.startsWith("transaction_"));
+            // As in PostgreSQL, every form of resetting the session's user also ends SET ROLE.
+            if (name.equals("session_authorization")) {
+                settings.assignValue(SessionSettings.ROLE, Optional.empty(), isLocal);
+            }
         });
     }
 

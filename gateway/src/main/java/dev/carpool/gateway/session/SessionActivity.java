@@ -6,13 +6,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a session is doing, under the names of pg_stat_activity.
  *
- * @param query the text of the current or last statement
+ * @param query the text of the current or last message
+ * @param statement the text of the current or last statement of that message
+ * @param statementRoleName the role with which that statement began
  */
 public record SessionActivity(
         String state,
         String applicationName,
         String roleName,
         String query,
+        String statement,
+        String statementRoleName,
         @Nullable Long xactStartMs,
         @Nullable Long queryStartMs,
         long stateChangeMs) {
@@ -27,20 +31,37 @@ public record SessionActivity(
                 getApplicationName(settings),
                 settings.getRoleName(),
                 "",
+                "",
+                settings.getRoleName(),
                 null,
                 null,
                 System.currentTimeMillis());
     }
 
-    SessionActivity startStatement(SessionSettings settings, String sql) {
+    /** Returns what a viewer that is limited to viewerRoleName sees: one message can hold statements of several roles. */
+    public SessionActivity restrictToRole(String viewerRoleName) {
+        String text = statementRoleName.equals(viewerRoleName) ? statement : "<insufficient privilege>";
+        return new SessionActivity(
+                state,
+                applicationName,
+                roleName,
+                text,
+                text,
+                statementRoleName,
+                xactStartMs,
+                queryStartMs,
+                stateChangeMs);
+    }
+
+    SessionActivity startStatement(SessionSettings settings, StatementSource source) {
         long nowMs = System.currentTimeMillis();
-        String text =
-                sql.length() <= MAX_QUERY_LENGTH ? sql : sql.substring(0, sql.offsetByCodePoints(MAX_QUERY_LENGTH, -1));
         return new SessionActivity(
                 ACTIVE,
                 getApplicationName(settings),
                 settings.getRoleName(),
-                text,
+                truncateText(source.messageSql()),
+                truncateText(source.statementSql()),
+                settings.getRoleName(),
                 xactStartMs == null ? nowMs : xactStartMs,
                 nowMs,
                 nowMs);
@@ -57,9 +78,15 @@ public record SessionActivity(
                 getApplicationName(settings),
                 settings.getRoleName(),
                 query,
+                statement,
+                statementRoleName,
                 status == Session.TransactionStatus.IDLE ? null : xactStartMs,
                 queryStartMs,
                 System.currentTimeMillis());
+    }
+
+    private static String truncateText(String sql) {
+        return sql.length() <= MAX_QUERY_LENGTH ? sql : sql.substring(0, sql.offsetByCodePoints(MAX_QUERY_LENGTH, -1));
     }
 
     private static String getApplicationName(SessionSettings settings) {

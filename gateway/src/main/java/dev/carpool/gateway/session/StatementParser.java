@@ -166,6 +166,9 @@ public final class StatementParser {
             return new Assign(parseTransactionModes("default_"), false, "SET");
         }
         boolean isLocal = !accept("session") && accept("local");
+        if (cursor.peek(1).is("authorization")) {
+            accept("session");
+        }
         if (accept("transaction")) {
             return new Assign(parseTransactionModes(""), true, "SET");
         }
@@ -173,9 +176,8 @@ public final class StatementParser {
             return new Assign(
                     Map.of(SessionSettings.ROLE, Optional.of(cursor.readToken().text())), isLocal, "SET");
         }
-        // Npgsql's reset of a pooled connection includes this form, which also ends SET ROLE.
         if (accept("authorization", "default")) {
-            return new Assign(Map.of(SessionSettings.ROLE, Optional.empty()), isLocal, "SET");
+            return new Assign(Map.of("session_authorization", Optional.empty()), isLocal, "SET");
         }
         if (accept("authorization")) {
             throw new CarpoolException(

@@ -7,12 +7,17 @@ import java.util.List;
  * One statement of a message, with the comments around it.
  *
  * @param messageSql the text of the whole message
+ * @param statementSql the part of messageSql that belongs to this statement
  */
 public record StatementSource(
-        SessionStatement statement, String messageSql, String leadingComments, String trailingComments) {
+        SessionStatement statement,
+        String messageSql,
+        String statementSql,
+        String leadingComments,
+        String trailingComments) {
     /** Creates a statement without comments. */
     StatementSource(SessionStatement statement, String sql) {
-        this(statement, sql, "", "");
+        this(statement, sql, sql, "", "");
     }
 
     /**
@@ -25,7 +30,14 @@ public record StatementSource(
         String trailing = sql.substring(
                 tokens.get(end - 1).end(),
                 end >= tokens.size() - 1 ? sql.length() : tokens.get(end).start());
+        String statementSql = sql.substring(
+                start == 0 ? 0 : tokens.get(start - 1).end(),
+                end >= tokens.size() - 1 ? sql.length() : tokens.get(end).start());
         return new StatementSource(
-                statement, sql, leading.stripLeading(), trailing.strip().equals(";") ? "" : trailing.stripTrailing());
+                statement,
+                sql,
+                statementSql.stripLeading(),
+                leading.stripLeading(),
+                trailing.strip().equals(";") ? "" : trailing.stripTrailing());
     }
 }

@@ -69,8 +69,10 @@ public final class ViewCommands {
 
     /** Returns the saved or temporary table of a name. */
     static View getTable(RelationSet relations, RelationName name) {
-        return findTarget(relations, new Target(RelationKind.TABLE, name, false))
-                .orElseThrow();
+        return AmbiguousNames.requireUnambiguous(
+                relations,
+                findTarget(relations, new Target(RelationKind.TABLE, name, false))
+                        .orElseThrow());
     }
 
     private static Optional<View> findTarget(RelationSet relations, Target target) {
