@@ -3,6 +3,7 @@ package dev.carpool.sql.bind;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expressions;
+import dev.carpool.sql.function.TotalCalls;
 import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.plan.Relation.AggregateCall;
 import dev.carpool.sql.plan.Relation.Sort;
@@ -17,11 +18,16 @@ import java.util.stream.Stream;
 /**
  * Keeps a reader's expressions away from the rows that a granted view, or a site limit, hides from it. Any rewrite or
  * shared transfer may evaluate an expression on more rows than it needs, and a failure would reveal them. A barrier is a
- * limit that no result reaches, which no rewrite crosses. It stays only if something above it can fail.
+ * limit that no result reaches, which no rewrite crosses. It stays only if something above it may fail.
+ *
+ * <p>A view's filter may be a join that runs after the reader's expressions, so only {@link TotalCalls} pass it. A site limit
+ * selects the sites before any row is read.
  */
 final class SecurityBarriers {
-    /** Like the limit of {@link OptimizationFences}, no query can have it. */
-    private static final long BARRIER_LIMIT = (1L << 60) + 2;
+    /** Like the limit of {@link OptimizationFences}, no query can have these. */
+    private static final long SITE_BARRIER_LIMIT = (1L << 60) + 2;
+
+    static final long VIEW_BARRIER_LIMIT = (1L << 60) + 3;
 
     private static final Set<String> INFALLIBLE_AGGREGATES =
             Set.of("count", "min", "max", "bool_and", "bool_or", "grouping");
@@ -30,8 +36,12 @@ final class SecurityBarriers {
 
     private SecurityBarriers() {}
 
-    static Plan addBarrier(Plan plan) {
-        return plan.mapRelation(relation -> new Sort(relation, plan.order(), BARRIER_LIMIT, 0));
+    static Plan addSiteBarrier(Plan plan) {
+        return plan.mapRelation(relation -> new Sort(relation, plan.order(), SITE_BARRIER_LIMIT, 0));
+    }
+
+    static Plan addViewBarrier(Plan plan) {
+        return plan.mapRelation(relation -> new Sort(relation, plan.order(), VIEW_BARRIER_LIMIT, 0));
     }
 
     static Relation removeNeedlessBarriers(Relation root) {
@@ -50,11 +60,18 @@ final class SecurityBarriers {
                 .map(AggregateCall::output)
                 .collect(Collectors.toSet());
         return rewrite(
-                root, List.of(), barrier -> countFallible(checked, totals) > countFallible(barrier.input(), totals));
+                root,
+                List.of(),
+                barrier -> countFallible(checked, totals, barrier) > countFallible(barrier.input(), totals, barrier));
     }
 
     private static boolean isBarrier(Relation relation) {
-        return relation instanceof Sort sort && sort.limit() == BARRIER_LIMIT;
+        return relation instanceof Sort sort
+                && (sort.limit() == SITE_BARRIER_LIMIT || sort.limit() == VIEW_BARRIER_LIMIT);
+    }
+
+    private static boolean mayPass(Expression value, Sort barrier) {
+        return barrier.limit() == VIEW_BARRIER_LIMIT ? TotalCalls.isTotal(value) : !Expressions.canFail(value);
     }
 
     /** A barrier that stays gets a copy of the conjuncts above it that cannot fail, so they still select its dates and sites. */
@@ -72,19 +89,19 @@ final class SecurityBarriers {
             return barrier.input();
         }
         List<Expression> safe = conjuncts.stream()
-                .filter(conjunct -> Predicates.isSafeOver(conjunct, barrier.getOutput()))
+                .filter(conjunct -> Predicates.usesOnly(conjunct, barrier.getOutput()) && mayPass(conjunct, barrier))
                 .toList();
-        return new Sort(Relations.createFilter(barrier.input(), safe), barrier.keys(), BARRIER_LIMIT, 0);
+        return new Sort(Relations.createFilter(barrier.input(), safe), barrier.keys(), barrier.limit(), 0);
     }
 
-    private static long countFallible(Relation relation, Set<Expression.Column> totals) {
+    private static long countFallible(Relation relation, Set<Expression.Column> totals, Sort barrier) {
         return Relations.streamNodes(relation)
-                .filter(node -> canFail(node, totals))
+                .filter(node -> canFail(node, totals, barrier))
                 .count();
     }
 
     /** An expression of nothing but the results of aggregates is evaluated only once these are complete. */
-    private static boolean canFail(Relation node, Set<Expression.Column> totals) {
+    private static boolean canFail(Relation node, Set<Expression.Column> totals, Sort barrier) {
         return switch (node) {
             case Relation.TableFunction _, Relation.Recursive _ -> true;
             case Relation.Apply apply when apply.kind() == Relation.ApplyKind.SCALAR -> true;
@@ -92,7 +109,7 @@ final class SecurityBarriers {
             when !aggregate.calls().stream().allMatch(SecurityBarriers::isInfallible) -> true;
             default ->
                 Relations.streamExpressions(node)
-                        .anyMatch(value -> Expressions.canFail(value)
+                        .anyMatch(value -> !mayPass(value, barrier)
                                 && !(Predicates.usesOnly(value, totals) && Predicates.usesAny(value, totals)));
         };
     }

@@ -313,7 +313,7 @@ final class TableBinder {
                         .stream()
                         .mapToObj(siteId -> new Literal(Integer.toString(siteId), site.type()))
                         .toList());
-        return SecurityBarriers.addBarrier(
+        return SecurityBarriers.addSiteBarrier(
                 plan.mapRelation(_ -> new Relation.Filter(new Relation.Scan(scan.name(), columns), condition)));
     }
 
@@ -367,7 +367,7 @@ final class TableBinder {
         return new Reference(
                 view.name(),
                 true,
-                isGranted ? SecurityBarriers.addBarrier(plan.project(context)) : plan.project(context),
+                isGranted ? SecurityBarriers.addViewBarrier(plan.project(context)) : plan.project(context),
                 List.of(),
                 view.schemaName());
     }

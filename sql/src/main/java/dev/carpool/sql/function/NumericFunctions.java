@@ -159,7 +159,8 @@ final class NumericFunctions {
                                         arguments -> Literals.findValue(arguments.getLast()) instanceof Long scale
                                                 ? specializeRounding(name, arguments.getFirst(), scale.intValue())
                                                 : null)
-                                .neverFails();
+                                .neverFailsIf(arguments -> Literals.findValue(arguments.getLast()) instanceof Long scale
+                                        && Math.abs(scale) <= MAX_CHECKED_SCALE);
                     }
                 });
         registry.defineAlias("ceiling", "ceil");
