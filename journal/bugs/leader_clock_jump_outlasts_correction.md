@@ -10,6 +10,6 @@
 
 **What failed on the way:** Nothing.
 
-**Cost:** An answer that reads no site can have a higher version than later answers. If a site shared the wrong clock and closed such a version, a new leader is still needed.
+**Cost:** An answer that read no site could have a higher version than later answers, [until a later fix](versions_go_back_after_fast_leader.md). If a site shared the wrong clock and closed such a version, a new leader is still needed.
 
 **Test:** `NodeFaultTest.versionsReturnAfterTheCorrectionOfALeaderAndAHubFarAhead` and `versionsDoNotFollowALeaderAndHubsFarBehind`.
