@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.aggregate.Fragment;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.query.CompiledQuery;
@@ -22,13 +23,19 @@ import dev.carpool.sql.rewrite.Normalizer;
 import dev.carpool.sql.rewrite.OrderedRelation;
 import dev.carpool.sql.rewrite.Predicates;
 import io.micrometer.core.instrument.Metrics;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Compiles SQL into fragments and a residual query. Thread-safe. */
 public final class SqlCompiler {
+    /** Every node hashes and decodes a fragment's expressions by recursion, on threads with the default stack. */
+    private static final int MAX_FRAGMENT_DEPTH = 350;
+
     /** Bounds the cache by the characters of SQL in it, to which the size of a compiled query is proportional. */
     private static final long MAX_CACHED_CHARACTERS =
             Math.min(32_000_000, Runtime.getRuntime().maxMemory() / 64);
@@ -88,6 +95,7 @@ public final class SqlCompiler {
                             context.namespace().privileges().sites()),
                     bound,
                     context));
+            compiled.fragments().forEach(SqlCompiler::checkDepth);
             statements.putQuery(
                     sql, context, Collections.max(List.of(bound.clockUse(), session.getClockUse())), compiled);
             return compiled;
@@ -128,6 +136,26 @@ public final class SqlCompiler {
         ColumnAllocator allocator = new ColumnAllocator();
         return new BindingSession(context)
                 .run(() -> normalize(bound, context, allocator).decompose(catalog, allocator));
+    }
+
+    private static void checkDepth(Fragment fragment) {
+        List<Expression> level = Stream.of(
+                        fragment.definition().streamExpressions(),
+                        fragment.siteFilter().stream(),
+                        fragment.dateFilter().stream())
+                .flatMap(Function.identity())
+                .toList();
+        for (int depth = 1; !level.isEmpty(); depth++) {
+            if (depth > MAX_FRAGMENT_DEPTH) {
+                throw new CarpoolException(
+                        ErrorCode.STATEMENT_TOO_COMPLEX,
+                        "the query is nested too deeply: with its subqueries and views merged, an expression has over %d levels"
+                                .formatted(MAX_FRAGMENT_DEPTH));
+            }
+            List<Expression> children = new ArrayList<>();
+            level.forEach(expression -> children.addAll(expression.getChildren()));
+            level = children;
+        }
     }
 
     /** A miss compiles the same remainder that a hit finds, so the result does not depend on the caches' content. */

@@ -95,7 +95,8 @@ final class DispatchedWindow implements Attempt.Execution {
         void onReply(
                 PlacedWindow window, Attempt attempt, RunQuery.Reply reply, String resultId, long dispatchedAtNanos);
 
-        void onFailure(Attempt attempt, Failure failure);
+        /** Any of suspectCount attempts may have caused the failure. */
+        void onFailure(Attempt attempt, Failure failure, int suspectCount);
 
         /** The hub may have crashed. Its runs have not been moved yet. */
         void onHubLost(String hub);
@@ -491,6 +492,7 @@ final class DispatchedWindow implements Attempt.Execution {
                 .filter(entry -> !entry.getKey().isFinished && isAffected.test(entry.getValue()))
                 .map(Map.Entry::getKey)
                 .toList()
-                .forEach(attempt -> context.listener.onFailure(attempt, failure));
+                .forEach(attempt -> context.listener.onFailure(
+                        attempt, failure, placed.plan.queries().size()));
     }
 }

@@ -190,7 +190,7 @@ final class QueryTracker {
         for (PendingQuery query : attempts.finish(attempt)) {
             switch (decision) {
                 case PlanDecision.Refuse(Failure failure) -> {
-                    handleFailure(query, attempt.key.version(), failure);
+                    handleFailure(query, attempt.key.version(), failure, 1);
                     continue;
                 }
                 case PlanDecision.NeedsTransfer _ -> {
@@ -223,13 +223,35 @@ final class QueryTracker {
     }
 
     void failAttempt(Attempt attempt, Failure failure) {
+        failAttempt(attempt, failure, 1);
+    }
+
+    /** Runs one step of a window. If it throws, the window's queries run again in smaller windows, until the cause is alone. */
+    void runWindowStep(Window window, Runnable step) {
+        try {
+            step.run();
+        } catch (RuntimeException | StackOverflowError e) {
+            failWindow(window, e);
+        }
+    }
+
+    void failWindow(Window window, Throwable error) {
+        LOG.error("Window failed: attempt_count={}", window.attempts().size(), error);
+        Failure failure = Failure.from(error);
+        window.attempts()
+                .forEach(attempt ->
+                        failAttempt(attempt, failure, window.attempts().size()));
+    }
+
+    /** Any of suspectCount attempts may have caused the failure. */
+    void failAttempt(Attempt attempt, Failure failure, int suspectCount) {
         metrics.counter(
                         "carpool.scheduler.failed_attempts",
                         "code",
                         failure.code().name())
                 .increment();
         LOG.debug("Attempt failed: query_id={}, failure={}", attempt.queryId, failure);
-        attempts.finish(attempt).forEach(query -> handleFailure(query, attempt.key.version(), failure));
+        attempts.finish(attempt).forEach(query -> handleFailure(query, attempt.key.version(), failure, suspectCount));
     }
 
     /** Copies may keep arriving, so a query that can move to a readable version does not count this as an error. */
@@ -240,7 +262,7 @@ final class QueryTracker {
                 query.stages.discardKeys();
                 startStage(query);
             } else {
-                handleFailure(query, attempt.key.version(), failure);
+                handleFailure(query, attempt.key.version(), failure, 1);
             }
         }
     }
@@ -308,11 +330,11 @@ final class QueryTracker {
         }
     }
 
-    private void handleFailure(PendingQuery query, long version, Failure failure) {
+    private void handleFailure(PendingQuery query, long version, Failure failure, int suspectCount) {
         if (!failure.unavailableSites().isEmpty()) {
             query.request.meter().waits().recordUnavailableSites(failure.unavailableSites());
         }
-        RetryPolicy.Decision decision = query.retries.decide(version, failure, retryContext);
+        RetryPolicy.Decision decision = query.retries.decide(version, failure, suspectCount, retryContext);
         if (query.stages.getCurrent().purpose() instanceof Stage.FindDays && !(decision instanceof RetryPolicy.Retry)) {
             // The hubs may hold the query's own aggregates of an offline site.
             query.stages.setUsesDays(false);

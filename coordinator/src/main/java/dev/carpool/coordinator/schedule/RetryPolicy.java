@@ -24,6 +24,8 @@ final class RetryPolicy {
 
     private static final int MAX_RERUN_COUNT = 2;
 
+    private static final int WINDOW_SPLIT_FACTOR = 8;
+
     /**
      * An older version up to this age gives an answer that is not stale, so the query does not wait for a newer one. A site's last
      * version is up to 17 s old when its outage is detected, so it is below this age for all of a brief outage.
@@ -63,6 +65,7 @@ final class RetryPolicy {
     private IntRanges repeatedlyFailedSites = IntRanges.EMPTY;
 
     private @Nullable Failure lastFailure;
+    private int maxWindowSize = Integer.MAX_VALUE;
     private int retryCount;
     private int errorCount;
     private int rerunCount;
@@ -115,6 +118,11 @@ final class RetryPolicy {
                 : request.exclusion().sites();
     }
 
+    /** Returns how many queries the next attempt's window may have. */
+    int getMaxWindowSize() {
+        return maxWindowSize;
+    }
+
     Optional<Failure> findLastFailure() {
         return Optional.ofNullable(lastFailure);
     }
@@ -133,8 +141,8 @@ final class RetryPolicy {
         minVersion = newMinVersion;
     }
 
-    /** {@code version} is the failed attempt's. */
-    Decision decide(long version, Failure failure, Context context) {
+    /** {@code version} is the failed attempt's. Any of suspectCount attempts may have caused the failure. */
+    Decision decide(long version, Failure failure, int suspectCount, Context context) {
         lastFailure = failure;
         boolean wasFallback = fallbackVersion != 0;
         fallbackVersion = 0;
@@ -172,8 +180,13 @@ final class RetryPolicy {
             }
             case DATA_CORRUPTED, DISK_FULL, IO_ERROR, OBJECT_NOT_IN_PREREQUISITE_STATE, OUT_OF_MEMORY ->
                 createBoundedRetry();
-            default -> new Fail();
+            default -> suspectCount > 1 ? retryInSmallerWindow(suspectCount) : new Fail();
         };
+    }
+
+    private Decision retryInSmallerWindow(int failedWindowSize) {
+        maxWindowSize = Math.min(maxWindowSize, Math.ceilDiv(failedWindowSize, WINDOW_SPLIT_FACTOR));
+        return new Retry(Duration.ZERO);
     }
 
     /** Each retry passes one merge, so only the query's timeout limits their number. */

@@ -7,7 +7,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 
 /** Gives gathered queries their version and their attempts. */
 final class WindowBuilder {
@@ -41,7 +43,7 @@ final class WindowBuilder {
 
     /** Gives each query an attempt, and returns those to plan: one window for each version, with EXPLAIN and past versions apart. */
     List<Window> createWindows(List<PendingQuery> queries, Window.Kind kind, boolean isBurst) {
-        record Group(long version, boolean isPast, boolean isPlanOnly) {}
+        record Group(long version, boolean isPast, boolean isPlanOnly, int maxSize) {}
         List<PendingQuery> planned = new ArrayList<>();
         for (PendingQuery query : queries) {
             if (!query.stages.getKeyAttempts().stream()
@@ -68,12 +70,16 @@ final class WindowBuilder {
                         query -> new Group(
                                 query.getFixedVersion() == 0 ? newestVersion : query.getFixedVersion(),
                                 query.request.isPast(),
-                                query.stages.getCurrent().getExplainMode() == ExplainMode.PLAN),
+                                query.stages.getCurrent().getExplainMode() == ExplainMode.PLAN,
+                                query.retries.getMaxWindowSize()),
                         LinkedHashMap::new,
                         Collectors.toList()))
                 .entrySet()
                 .stream()
-                .map(group -> createWindow(group.getKey().version, group.getValue(), kind, isBurst))
+                .flatMap(group -> group.getValue().stream()
+                        .gather(Gatherers.windowFixed(Math.min(
+                                group.getKey().maxSize, group.getValue().size())))
+                        .map(members -> createWindow(group.getKey().version, members, kind, isBurst)))
                 .toList();
     }
 
@@ -81,26 +87,37 @@ final class WindowBuilder {
         List<Attempt> added = new ArrayList<>();
         List<Long> reusedQueryIds = new ArrayList<>();
         for (PendingQuery query : queries) {
-            if (query.stages.getKeyVersion() == 0) {
-                query.excludedSites = query.retries.chooseExcludedSites(cluster.getOutages(), loop.getNanos());
-            }
-            dayQueries.applyCachedDays(query, version);
-            Attempt attempt = attempts.joinOrAdd(
-                    createKey(query, version), kind, query.request.queryId(), tracker.getMembership(), added::add);
-            query.transitionTo(new QueryState.Running(attempt));
-            if (attempt.result != null) {
-                reusedQueryIds.add(query.request.queryId());
-                tracker.completeStage(query, attempt, attempt.result, null);
-                continue;
-            }
-            attempt.members.add(query);
-            if (attempt.execution != null) {
-                reusedQueryIds.add(query.request.queryId());
-                attempt.lateMembers.add(query);
-                tracker.getRawRowQuota().markPlanned(query);
+            try {
+                if (startAttempt(query, version, kind, added::add)) {
+                    reusedQueryIds.add(query.request.queryId());
+                }
+            } catch (RuntimeException | StackOverflowError e) {
+                query.outcome.completeExceptionally(e);
             }
         }
         return new Window(version, loop.getNanos(), List.copyOf(added), List.copyOf(reusedQueryIds), kind, isBurst);
+    }
+
+    /** Returns whether the query has joined an attempt of an earlier window, or taken its result. */
+    private boolean startAttempt(PendingQuery query, long version, Window.Kind kind, Consumer<Attempt> onAdded) {
+        if (query.stages.getKeyVersion() == 0) {
+            query.excludedSites = query.retries.chooseExcludedSites(cluster.getOutages(), loop.getNanos());
+        }
+        dayQueries.applyCachedDays(query, version);
+        Attempt attempt = attempts.joinOrAdd(
+                createKey(query, version), kind, query.request.queryId(), tracker.getMembership(), onAdded);
+        query.transitionTo(new QueryState.Running(attempt));
+        if (attempt.result != null) {
+            tracker.completeStage(query, attempt, attempt.result, null);
+            return true;
+        }
+        attempt.members.add(query);
+        if (attempt.execution == null) {
+            return false;
+        }
+        attempt.lateMembers.add(query);
+        tracker.getRawRowQuota().markPlanned(query);
+        return true;
     }
 
     private void awaitEarlierRun(PendingQuery query, ExecutionRecovery.HubRun found) {

@@ -11,7 +11,6 @@ import dev.carpool.planner.QueryDemand;
 import dev.carpool.protocol.CostReport;
 import dev.carpool.protocol.Failure;
 import dev.carpool.protocol.RunQuery;
-import java.io.UncheckedIOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,13 +19,9 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Plans resolved windows, dispatches them to the hubs, and passes their replies to the {@link QueryTracker}. */
 final class WindowDispatcher implements DispatchedWindow.Listener {
-    private static final Logger LOG = LoggerFactory.getLogger(WindowDispatcher.class);
-
     private final Catalog catalog;
     private final QueryBatcher batcher;
     private final QueryTracker tracker;
@@ -87,8 +82,8 @@ final class WindowDispatcher implements DispatchedWindow.Listener {
                         demands,
                         window.isPast() ? cluster.getView().withoutHeldColumns() : cluster.getView(),
                         window.isPast() ? List.of() : cluster.getRetained(),
-                        result -> applyPlan(window, result),
-                        error -> bisectWindow(window, error));
+                        result -> tracker.runWindowStep(window, () -> applyPlan(window, result)),
+                        error -> tracker.failWindow(window, error));
     }
 
     int countOpenQueries(Predicate<PlacedWindow> filter) {
@@ -143,8 +138,8 @@ final class WindowDispatcher implements DispatchedWindow.Listener {
     }
 
     @Override
-    public void onFailure(Attempt attempt, Failure failure) {
-        tracker.failAttempt(attempt, failure);
+    public void onFailure(Attempt attempt, Failure failure, int suspectCount) {
+        tracker.failAttempt(attempt, failure, suspectCount);
     }
 
     @Override
@@ -212,18 +207,6 @@ final class WindowDispatcher implements DispatchedWindow.Listener {
                 hubs.stream().collect(Collectors.toMap(hub -> hub, _ -> IntRanges.EMPTY)));
     }
 
-    /** Isolates a query that the planner cannot handle, so that it fails alone. */
-    private void bisectWindow(Window window, Throwable error) {
-        List<Attempt> attempts = window.attempts();
-        LOG.error("Planning failed: query_count={}", attempts.size(), error);
-        if (attempts.size() == 1) {
-            tracker.failAttempt(attempts.getFirst(), Failure.from(error));
-        } else {
-            planWindow(window.withAttempts(attempts.subList(0, attempts.size() / 2)));
-            planWindow(window.split(attempts.subList(attempts.size() / 2, attempts.size())));
-        }
-    }
-
     private void dispatchWindow(Window window, WindowPlan plan) {
         PlacedWindow placed = new PlacedWindow(nextWindowId++, window, plan, catalog, loop);
         if (window.attempts().getFirst().key.explainMode() == ExplainMode.PLAN) {
@@ -232,13 +215,7 @@ final class WindowDispatcher implements DispatchedWindow.Listener {
                             tracker.completeExplain(attempt, ExplainText.createQuery(placed, attempt, null)));
             return;
         }
-        DispatchedWindow dispatched;
-        try {
-            dispatched = new DispatchedWindow(context, placed, window.attempts());
-        } catch (UncheckedIOException e) {
-            bisectWindow(window, e);
-            return;
-        }
+        DispatchedWindow dispatched = new DispatchedWindow(context, placed, window.attempts());
         reporter.recordWindow(placed);
         window.attempts().forEach(tracker::markPlanned);
         openWindows.put(placed.windowId, dispatched);

@@ -82,7 +82,12 @@ final class WindowStarter {
 
         tracker.getWindowBuilder().createWindows(queries, kind, isBurst(queries, kind)).stream()
                 .map(this::prioritizeDayQueries)
-                .forEach(window -> resolver.resolve(window, dispatcher::planWindow, tracker::failAttempt));
+                .forEach(window -> tracker.runWindowStep(
+                        window,
+                        () -> resolver.resolve(
+                                window,
+                                resolved -> tracker.runWindowStep(resolved, () -> dispatcher.planWindow(resolved)),
+                                tracker::failAttempt)));
     }
 
     /** A window of a few day queries overtakes a burst, since many queries wait for each.  */

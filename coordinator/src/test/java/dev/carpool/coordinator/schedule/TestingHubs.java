@@ -75,6 +75,9 @@ final class TestingHubs implements HubCaller {
     /** The residual of a query whose fragments end the process of each hub that evaluates one. */
     static final String FATAL_SCAN_SQL = "SELECT fatal_scan()";
 
+    /** The residual that fails the whole request in which it arrives. */
+    static final String UNDECODABLE_SQL = "SELECT undecodable()";
+
     /** The residual that fails likewise if a key query has restricted its fragment. */
     static final String FAILING_IF_RESTRICTED_SQL = "SELECT 1 / (count(*) - 1)";
 
@@ -573,6 +576,9 @@ final class TestingHubs implements HubCaller {
 
     private void runTasks(String name, RunTasks tasks, Consumer<Object> reply) {
         checkTerm(hubs.get(name), tasks.term());
+        if (tasks.queries().stream().anyMatch(query -> query.residualSql().equals(UNDECODABLE_SQL))) {
+            throw new CarpoolException(ErrorCode.INTERNAL_ERROR, "Cannot decode the request");
+        }
         HubWindow window = hubs.get(name)
                 .windows
                 .computeIfAbsent(
