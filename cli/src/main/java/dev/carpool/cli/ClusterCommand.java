@@ -72,6 +72,7 @@ final class ClusterCommand {
                 wanProfile,
                 settings == null ? Map.of() : settings));
         cluster.start();
+        new ClusterSchema(new ClusterDirectory(directory), System.err::println).recordUnsupportedDefaults();
         System.out.println("The cluster is ready. Its addresses and credentials are in " + cluster.getClusterFile());
     }
 

@@ -97,6 +97,39 @@ public final class ClusterSchema {
         }
     }
 
+    /**
+     * Records the defaults of a running cluster's schema file that are no constants, such as {@code now()}. The catalog of
+     * an earlier release lacks them, so its sites would store NULL for an omitted value.
+     */
+    public void recordUnsupportedDefaults() throws IOException, InterruptedException {
+        try (var _ = directory.lockMembership();
+                ClusterClient client = new ClusterClient(directory.readClusterFile())) {
+            ClusterSpec spec = directory.readSpec();
+            CatalogSnapshot current = client.getCatalog();
+            List<TableSchema> declaredTables =
+                    ClusterDirectory.parseCatalog(spec).tables();
+            if (declaredTables.stream().noneMatch(table -> hasUnrecordedDefault(current, table))) {
+                return;
+            }
+            Plan plan = planChange(client, spec);
+            plan.checkDeletions(false);
+            plan.steps().forEach(step -> progress.accept("Applying the schema file: " + step));
+            waitForSites(client, commitChange(client, plan).version());
+        } catch (CarpoolException e) {
+            progress.accept("Cannot compare the cluster's defaults with its schema file: " + e.getMessage());
+        }
+    }
+
+    private static boolean hasUnrecordedDefault(CatalogSnapshot catalog, TableSchema declared) {
+        return declared.columns().stream()
+                .filter(column -> column.defaultError() != null)
+                .flatMap(column -> catalog
+                        .findDeclaredTable(declared.declaredName())
+                        .flatMap(table -> table.findDeclaredColumn(column.declaredName()))
+                        .stream())
+                .anyMatch(column -> column.defaultValue() == null && column.defaultError() == null);
+    }
+
     /** Throws if the cluster cannot get the schema of a specification. It alters nothing. */
     static Plan planChange(ClusterClient client, ClusterSpec spec) throws IOException, InterruptedException {
         CatalogSnapshot latest = client.getLatestCatalog();

@@ -38,6 +38,16 @@ class EmbeddedSchemaIT {
                     .hasMessageContainingAll("status=400", "unsupported default");
             upsertSale(chain, Map.of("sale_id", 2, "amount", 0));
             assertThat(chain.querySum()).isEqualTo(18);
+
+            // The catalog of an earlier release has no trace of such a default.
+            setColumns(chain, "amount bigint,");
+            Path schemaFile = chain.clusterDirectory.getSchemaFile();
+            Files.writeString(
+                    schemaFile,
+                    Files.readString(schemaFile).replace("amount bigint", "amount bigint DEFAULT length('abc')"));
+            new ClusterSchema(chain.clusterDirectory, _ -> {}).recordUnsupportedDefaults();
+            assertThatThrownBy(() -> upsertSale(chain, Map.of("sale_id", 3)))
+                    .hasMessageContainingAll("status=400", "unsupported default");
         }
     }
 

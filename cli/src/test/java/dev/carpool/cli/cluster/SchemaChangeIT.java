@@ -190,9 +190,15 @@ class SchemaChangeIT {
     private void widenAndDrop() throws Exception {
         String returnsSql = "CREATE TABLE returns (return_id int PRIMARY KEY);";
         execute(1, returnsSql + "INSERT INTO returns VALUES (4)");
-        schemaSql = schemaSql.replace("sale_id int", "sale_id bigint") + returnsSql;
+        schemaSql = schemaSql.replace("sale_id int", "sale_id bigint")
+                + returnsSql
+                + returnsSql.replace("returns", "refunds");
         changeSchema("numeric(10,2) NOT NULL, note text", "numeric(12,3) NOT NULL");
-        assertThat(queryRows("SELECT site_id, return_id FROM returns")).containsExactly("1|4");
+        assertThat(queryRows("SELECT site_id, return_id FROM returns WHERE site_id <> 2"))
+                .containsExactly("1|4");
+        // The database of site 2 has this table only in another schema.
+        assertFails("SELECT site_id, return_id FROM returns", "42703", "site 2 cannot read table returns");
+        assertThat(queryRows("SELECT site_id, return_id FROM refunds")).isEmpty();
         assertThatThrownBy(() -> queryRows("SELECT note FROM sales")).hasMessageContaining("42703");
 
         changeSchema("channel text", "note text, channel text");

@@ -26,7 +26,14 @@ public record ColumnStates(List<State> states) {
         MISSING,
         /** The source lacks the column, and every row has the declared default. */
         DEFAULTED,
-        FILLED
+        FILLED,
+        /** Its conversion needs the time zone of the source, which the site cannot read. */
+        UNKNOWN_ZONE;
+
+        /** Returns whether queries of the column fail, instead of waiting. */
+        public boolean isRefused() {
+            return this == MISSING || this == UNKNOWN_ZONE;
+        }
     }
 
     /** A column's status, and the first version at which its values are complete. */
@@ -56,6 +63,13 @@ public record ColumnStates(List<State> states) {
                                         + " If it is nullable or has a constant default, absent_tables.%2$d can declare it absent")
                                 .formatted(describe(catalog), siteId));
             }
+            if (status == Status.UNKNOWN_ZONE) {
+                throw new CarpoolException(
+                        ErrorCode.UNDEFINED_COLUMN,
+                        ("site %d cannot convert the times of %s, since it cannot read the TimeZone of its database."
+                                        + " If that is UTC, run ALTER DATABASE ... SET TimeZone = 'UTC' there; otherwise give the column the same type on both sides")
+                                .formatted(siteId, describe(catalog)));
+            }
             if (status == Status.PENDING) {
                 throw new CarpoolException(
                         ErrorCode.CANNOT_CONNECT_NOW,
@@ -79,6 +93,19 @@ public record ColumnStates(List<State> states) {
 
     public List<State> getStates(Status status) {
         return states.stream().filter(state -> state.status == status).toList();
+    }
+
+    /**
+     * Returns the tables with a column that a hub may hold, but whose values at a version are not verified. The hub must
+     * not take its aggregate rows of them for unchanged.
+     */
+    public List<String> findUnverifiedTables(long version) {
+        return states.stream()
+                .filter(state -> state.firstVersion != NO_VERSION
+                        && (state.status == Status.PENDING || version < state.firstVersion))
+                .map(State::table)
+                .distinct()
+                .toList();
     }
 
     /** Throws unless some columns, given by table name, can be read at a version. */

@@ -18,6 +18,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The tables and columns that the site's database lacks. Queries that need one fail unless it is <i>allowed</i>: declared
@@ -34,6 +36,7 @@ final class Absences {
 
     private Set<String> missingNames = Set.of();
     private Set<String> presentNames = Set.of();
+    private Map<String, String> namesakes = Map.of();
 
     Absences(StoreOptions options, VersionedStore store, Settings settings) {
         this.options = options;
@@ -65,7 +68,11 @@ final class Absences {
                 (missingColumns.contains(column) ? missing : present).add(AbsentTables.getName(table.schema(), column));
             }
         }
-        updateDeadlines(present);
+        // A table with a namesake has arrived, but the site cannot tell whether its rows are those that the schema
+        // means.
+        updateDeadlines(Stream.concat(present.stream(), catalog.namesakes().keySet().stream())
+                .collect(Collectors.toSet()));
+        namesakes = catalog.namesakes();
         missingNames = missing;
         presentNames = present;
     }
@@ -118,6 +125,10 @@ final class Absences {
                             + " or declare it in %s with carpool cluster declare-absent")
                     .formatted(String.join(", ", getUndeclaredNames()), key));
         }
+        getUndeclaredNames().stream()
+                .filter(namesakes::containsKey)
+                .forEach(name -> warnings.add("PostgreSQL has %s, but the schema's name %s does not refer to it"
+                        .formatted(namesakes.get(name), name)));
         deadlinesByName.forEach((name, deadline) -> {
             if (missingNames.contains(name) && !declaredNames.contains(name)) {
                 warnings.add("PostgreSQL does not have the added %s yet: create it by %s, or declare it in %s"

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class AddedTables {
     private final List<TableSchema> schemas;
     private final String publication;
-    private final Optional<String> position;
+
     private final Predicate<TableSchema> isOptional;
     private final SourceState state;
     private final boolean isFenced;
@@ -28,7 +28,7 @@ final class AddedTables {
     record Selection(SourceCatalog catalog, @Nullable String error) {}
 
     AddedTables(List<TableSchema> schemas, String publication, VersionedStore store, SourceState state) {
-        this.position = store.getApplier().getSourcePosition();
+        Optional<String> position = store.getApplier().getSourcePosition();
         this.schemas = schemas;
         this.publication = publication;
         this.isOptional = table ->
@@ -51,7 +51,7 @@ final class AddedTables {
                 });
             }
         }
-        SourceCatalog catalog = Preflight.prepare(source, selected, publication, position);
+        SourceCatalog catalog = Preflight.prepare(source, selected, publication);
         if (catalog.findTable(table -> !complete.hasTable(table.schema())).isPresent()) {
             throw new SessionRestartException("A table was created during the preflight check");
         }
@@ -62,7 +62,7 @@ final class AddedTables {
     Optional<String> findDefect(Connection source, TableSchema schema) throws SQLException, InterruptedException {
         SourceCatalog catalog;
         try {
-            catalog = Preflight.prepare(source, List.of(schema), publication, Optional.empty());
+            catalog = Preflight.prepare(source, List.of(schema), publication);
         } catch (CarpoolException e) {
             state.unpublishedWriters.remove(schema.name());
             return Optional.of(String.valueOf(e.getMessage()));

@@ -92,12 +92,10 @@ final class AwaitedAdditions {
     }
 
     private static void removeFollowedNames(Map<String, Long> additions, TableSchema table, String positionJson) {
-        SourcePosition.findFingerprint(positionJson, table).ifPresent(fingerprint -> {
+        SourcePosition.findFingerprint(positionJson, table).ifPresent(_ -> {
             additions.remove(table.declaredName());
             for (ColumnSchema column : table.columns()) {
-                if (fingerprint.columns().containsKey(column.declaredName())
-                        || SourcePosition.findLostColumn(positionJson, table, column)
-                                .isPresent()) {
+                if (SourcePosition.hasHadColumn(positionJson, table, column)) {
                     additions.remove(AbsentTables.getName(table, column));
                 }
             }

@@ -57,7 +57,7 @@ final class ColumnBackfill {
     }
 
     /** Records which columns the source has. It runs before the stream, which writes placeholders for the others. */
-    void updateStatuses() {
+    void updateStatuses(SourceZone zone) {
         for (SourceTable table : catalog.tables()) {
             TableSchema schema = table.schema();
             List<ColumnSchema> missingColumns = table.getMissingColumns();
@@ -65,7 +65,13 @@ final class ColumnBackfill {
                 Status status = getStatus(schema, column);
                 if (missingColumns.contains(column)) {
                     updateMissingColumn(schema, column, status);
+                } else if (zone.findUnknownColumns(table).contains(column) && !Preflight.isRequired(schema, column)) {
+                    filler.setStatus(schema.name(), column.name(), Status.UNKNOWN_ZONE);
                 } else if (status != Status.FILLED) {
+                    if (status == Status.DEFAULTED) {
+                        sourceState.lastDefaultedVersions.put(
+                                List.of(schema.name(), column.name()), store.getLatestCommitVersion());
+                    }
                     filler.setStatus(schema.name(), column.name(), Status.PENDING);
                 }
             }
@@ -85,7 +91,7 @@ final class ColumnBackfill {
     /** Without a key, a value cannot be assigned to its row. */
     boolean needsCompleteRepair(SourceTable table) {
         return table.schema().primaryKey().isEmpty()
-                && table.schema().columns().stream().anyMatch(column -> isPending(table.schema(), column));
+                && !getPendingColumns(table).isEmpty();
     }
 
     boolean hasWork() {
@@ -100,17 +106,40 @@ final class ColumnBackfill {
             if (state.column().equals(ColumnStates.ROWS)
                     || catalog.findTable(table -> table.schema().name().equals(state.table()))
                             .isEmpty()) {
-                filler.setStatus(state.table(), state.column(), Status.FILLED);
+                filler.markReadable(state.table(), state.column(), Status.FILLED, catalog.readMicros());
             }
         }
         for (SourceTable table : catalog.tables()) {
             TableSchema schema = table.schema();
+            table.getMissingColumns().stream()
+                    .filter(column -> isPending(schema, column))
+                    .forEach(column ->
+                            filler.markReadable(schema.name(), column.name(), Status.DEFAULTED, catalog.readMicros()));
             List<ColumnSchema> columns = getPendingColumns(table);
             if (!columns.isEmpty() && !schema.primaryKey().isEmpty()) {
                 fillColumns(source, table, columns, publication);
             }
-            columns.forEach(column -> filler.setStatus(schema.name(), column.name(), Status.FILLED));
+            columns.forEach(column -> markFilled(schema, column));
         }
+    }
+
+    /**
+     * A column whose default was served keeps its earlier versions if every row has turned out to have that value. Of a
+     * row that changed before the comparison, the earlier value is unknown. A table without a key was merged instead.
+     */
+    private void markFilled(TableSchema table, ColumnSchema column) {
+        Long defaultedVersion = sourceState.lastDefaultedVersions.remove(List.of(table.name(), column.name()));
+        if (hasFirstVersion(table, column)
+                && defaultedVersion != null
+                && (table.primaryKey().isEmpty() || !filler.hasRemovedRows(table.name(), defaultedVersion))) {
+            filler.setStatus(table.name(), column.name(), Status.FILLED);
+        } else {
+            filler.markReadable(table.name(), column.name(), Status.FILLED, catalog.readMicros());
+        }
+    }
+
+    private boolean hasFirstVersion(TableSchema table, ColumnSchema column) {
+        return store.getColumnStates().getState(table.name(), column.name()).firstVersion() != ColumnStates.NO_VERSION;
     }
 
     /** A missing column may have another name at the source, so it gets its default only if its absence is allowed. */
@@ -123,7 +152,12 @@ final class ColumnBackfill {
         } else if (status != Status.DEFAULTED) {
             filler.setStatus(table.name(), column.name(), Status.PENDING);
             filler.fillConstant(table, column, new RowParser(table, siteId).getOmittedValue(column));
-            filler.setStatus(table.name(), column.name(), Status.DEFAULTED);
+            // The stream may still have commits from before a drop. Then the column waits for run.
+            if (hasFirstVersion(table, column)
+                    && !SourcePosition.hasHadColumn(
+                            store.getApplier().getSourcePosition().orElseThrow(), table, column)) {
+                filler.setStatus(table.name(), column.name(), Status.DEFAULTED);
+            }
         }
     }
 
@@ -162,9 +196,11 @@ final class ColumnBackfill {
         sourceState.backfillProgress = null;
     }
 
+    /** Returns the pending columns that the source has. */
     private List<ColumnSchema> getPendingColumns(SourceTable table) {
         return table.schema().columns().stream()
-                .filter(column -> isPending(table.schema(), column))
+                .filter(column -> isPending(table.schema(), column)
+                        && !table.getMissingColumns().contains(column))
                 .toList();
     }
 
@@ -191,7 +227,7 @@ final class ColumnBackfill {
         Database.execute(
                 source,
                 "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; LOCK TABLE %s IN ACCESS SHARE MODE"
-                        .formatted(table.getSqlName()));
+                        .formatted(table.getQualifiedSqlName()));
         catalog.readUnchanged(source, publication);
         awaitVersion();
 

@@ -186,7 +186,7 @@ final class GeneratedColumns {
                                 String.join(" AND ", hasSameInputsSql),
                                 Integer.toUnsignedString(xid),
                                 source.getSnapshotLsnSql(),
-                                table.getSqlName(),
+                                table.getQualifiedSqlName(),
                                 joinSql(keySql, " AND stored.%s = %s", ""),
                                 mayNeedProbe && includesProbe ? "; " + getProbeSql(expressionsSql) : ""));
         List<@Nullable String> details = values.subList(generations.size(), values.size());

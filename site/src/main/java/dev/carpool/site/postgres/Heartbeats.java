@@ -92,8 +92,11 @@ final class Heartbeats implements SourceBarrier {
         notifyAll();
     }
 
-    /** Waits until a heartbeat is due, and returns its time. No request from before that time causes a second heartbeat. */
-    private synchronized long awaitDueTime() {
+    /**
+     * Waits until a heartbeat is due, and returns its time. No request from before that time causes a second heartbeat. An
+     * interrupt makes it throw.
+     */
+    synchronized long awaitDueTime() {
         long deadlineNanos = System.nanoTime() + IDLE_INTERVAL_NANOS;
         boolean hasTimeLeft = true;
         while (!isRequested && hasTimeLeft) {
@@ -103,11 +106,6 @@ final class Heartbeats implements SourceBarrier {
         return System.nanoTime();
     }
 
-    /** Waits until a heartbeat is due, and commits it. An interrupt makes it throw. */
-    void writeHeartbeatWhenDue(Connection connection) throws SQLException {
-        writeHeartbeat(connection, awaitDueTime());
-    }
-
     /** Commits a heartbeat, and returns its time. */
     long writeHeartbeat(Connection connection) throws SQLException {
         long nanos = System.nanoTime();
@@ -115,7 +113,7 @@ final class Heartbeats implements SourceBarrier {
         return nanos;
     }
 
-    private void writeHeartbeat(Connection connection, long nanos) throws SQLException {
+    void writeHeartbeat(Connection connection, long nanos) throws SQLException {
         Database.query(
                 connection,
                 "SELECT pg_logical_emit_message(true, ?::text, ?::text)",

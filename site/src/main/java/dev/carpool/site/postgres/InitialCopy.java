@@ -124,7 +124,7 @@ final class InitialCopy implements TableLoader {
                 "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT "
                         + SqlText.quoteLiteral(snapshotName));
         for (SourceTable table : catalog.tables()) {
-            Database.execute(source, "LOCK TABLE %s IN ACCESS SHARE MODE".formatted(table.getSqlName()));
+            Database.execute(source, "LOCK TABLE %s IN ACCESS SHARE MODE".formatted(table.getQualifiedSqlName()));
         }
         // pg_relation_filenode reads the current catalog, and relfilenode that of the snapshot.
         boolean isRewritten = !Database.query(source, """

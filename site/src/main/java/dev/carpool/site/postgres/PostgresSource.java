@@ -173,6 +173,11 @@ public final class PostgresSource implements SiteSource {
         warnings.addAll(absences.getWarnings());
         describeColumns(ColumnStates.Status.MISSING, "the site cannot read %s yet, so queries that need it fail")
                 .ifPresent(warnings::add);
+        describeColumns(
+                        ColumnStates.Status.UNKNOWN_ZONE,
+                        "the site's user cannot read PostgreSQL's TimeZone, so queries that need %s fail: if it is UTC, run"
+                                + " ALTER DATABASE ... SET TimeZone = 'UTC'; otherwise give the column the same type on both sides")
+                .ifPresent(warnings::add);
         describeColumns(ColumnStates.Status.DEFAULTED, "PostgreSQL has no column %s, so queries read its default")
                 .ifPresent(warnings::add);
         return warnings;

@@ -32,29 +32,23 @@ final class Preflight {
 
     private Preflight() {}
 
-    /**
-     * Returns the catalog of a database that is ready, or throws an error that lists every defect.
-     *
-     * @param positionJson has the columns that the site follows already
-     */
-    static SourceCatalog prepare(
-            Connection connection, List<TableSchema> schemas, String slotName, Optional<String> positionJson)
+    /** Returns the catalog of a database that is ready, or throws an error that lists every defect. */
+    static SourceCatalog prepare(Connection connection, List<TableSchema> schemas, String slotName)
             throws SQLException {
-        return prepare(connection, schemas, slotName, positionJson, false);
+        return prepare(connection, schemas, slotName, false);
     }
 
-    /** Also requires a WAL limit. A site that has a slot already only warns, since stopping would retain more WAL. */
+    /**
+     * Also requires a WAL limit, and a readable time zone if a column needs it. A site that has a slot already keeps
+     * following, since stopping would retain more WAL.
+     */
     static void prepareFirstStart(Connection connection, List<TableSchema> schemas, String slotName)
             throws SQLException {
-        prepare(connection, schemas, slotName, Optional.empty(), true);
+        prepare(connection, schemas, slotName, true);
     }
 
     private static SourceCatalog prepare(
-            Connection connection,
-            List<TableSchema> schemas,
-            String slotName,
-            Optional<String> positionJson,
-            boolean requiresWalLimit)
+            Connection connection, List<TableSchema> schemas, String slotName, boolean isFirstStart)
             throws SQLException {
         int majorVersion = connection.getMetaData().getDatabaseMajorVersion();
         if (majorVersion < MIN_MAJOR_VERSION) {
@@ -68,12 +62,12 @@ final class Preflight {
         SourceCatalog catalog = publication.unblockWrites(connection, found)
                 ? SourceCatalog.read(connection, schemas, slotName)
                 : found;
-        if (requiresWalLimit && !catalog.hasWalLimit()) {
+        if (isFirstStart && !catalog.hasWalLimit()) {
             defects.add(SourceState.WAL_WARNING);
         }
         for (SourceTable table : catalog.tables()) {
             defects.addAll(table.findDefects());
-            defects.addAll(ZoneConversions.findDefects(connection, table, positionJson));
+            defects.addAll(ZoneConversions.findDefects(connection, table, !isFirstStart));
             table.getMissingColumns().stream()
                     .filter(column -> isRequired(table.schema(), column))
                     .forEach(column -> defects.add(
@@ -114,7 +108,8 @@ final class Preflight {
         return SourceCatalog.read(connection, schemas, slotName);
     }
 
-    private static boolean isRequired(TableSchema table, ColumnSchema column) {
+    /** Returns whether no row of the table can be read without the column. */
+    static boolean isRequired(TableSchema table, ColumnSchema column) {
         return table.primaryKey().contains(column.name())
                 || table.findDateColumn().equals(Optional.of(column));
     }

@@ -52,7 +52,7 @@ record RecentRows(
                                 .map(name -> "CASE WHEN %1$s IS NOT NULL THEN concat(%1$s) END"
                                         .formatted(SqlText.quoteIdentifier(name)))
                                 .collect(Collectors.joining(", ")),
-                        table.getSqlName(),
+                        table.getQualifiedSqlName(),
                         Integer.toUnsignedString(firstXid),
                         MAX_ROW_COUNT,
                         lsnSql);

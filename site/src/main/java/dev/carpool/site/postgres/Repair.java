@@ -68,7 +68,7 @@ record Repair(TransactionSnapshot snapshot, long snapshotMicros, List<TableRepai
                         .formatted(
                                 LOCK_TIMEOUT_MS,
                                 changedTables.stream()
-                                        .map(SourceTable::getSqlName)
+                                        .map(SourceTable::getQualifiedSqlName)
                                         .collect(Collectors.joining(", "))));
         SourceCatalog locked = catalog.readUnchanged(source, publication);
         RepairPlanner planner = new RepairPlanner(source, position, locked.snapshot(), backfill);

@@ -157,7 +157,7 @@ final class RepairPlanner {
             return false;
         }
         String sql = "SELECT FROM %s WHERE %s AND ((xmin::text::bigint - %d) & 4294967295) >= %d LIMIT 1"
-                .formatted(table.getSqlName(), leafSql, firstNewXid, snapshot.xmax() - firstNewXid);
+                .formatted(table.getQualifiedSqlName(), leafSql, firstNewXid, snapshot.xmax() - firstNewXid);
         return !Database.query(source, sql, _ -> true).isEmpty();
     }
 

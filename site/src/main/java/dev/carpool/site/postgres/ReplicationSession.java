@@ -108,13 +108,15 @@ final class ReplicationSession {
                 new InitialCopy(control, catalog, store, options, this::reportProgress)
                         .run(replication, heartbeat, slot, timeline);
             }
-            updateTableStatuses(catalog);
+            SourceZone zone = SourceZone.read(control, catalog.tables());
+            updateTableStatuses(catalog, zone);
             try (TransactionBuffer buffer = new TransactionBuffer(dataDirectory.resolve("transaction.spill"));
                     TransactionBuffer repairBuffer = new TransactionBuffer(dataDirectory.resolve("repair.spill"));
                     TransactionBuffer mergeBuffer = new TransactionBuffer(dataDirectory.resolve("merge.spill"))) {
                 followStream(
                         new Connections(control, heartbeat, replication, timeline),
                         catalog,
+                        zone,
                         buffer,
                         repairBuffer,
                         mergeBuffer);
@@ -147,8 +149,7 @@ final class ReplicationSession {
     private void revokeLocalTimes(Connection control) throws SQLException {
         for (SourceTable table :
                 SourceCatalog.read(control, options.getTables(), slot.name()).tables()) {
-            if (!ZoneConversions.findDefects(control, table, store.getApplier().getSourcePosition())
-                    .isEmpty()) {
+            if (!SourceZone.read(control, List.of(table)).isUtc()) {
                 store.createColumnFiller()
                         .setStatus(table.schema().name(), ColumnStates.ROWS, ColumnStates.Status.MISSING);
             }
@@ -196,7 +197,7 @@ final class ReplicationSession {
     }
 
     /** Makes the queries of the tables that the session does not follow fail. It runs before any version can be closed. */
-    private void updateTableStatuses(SourceCatalog catalog) {
+    private void updateTableStatuses(SourceCatalog catalog, SourceZone zone) {
         for (TableSchema table : options.getTables()) {
             if (!schemas.contains(table)
                     || catalog.isUnlogged(table)
@@ -205,10 +206,14 @@ final class ReplicationSession {
             } else if (!catalog.hasTable(table) && !store.findEmptyTables().contains(table)) {
                 throw new CopyRequiredException("Table \"%s\" is declared absent, but the site has its former rows."
                         .formatted(table.declaredName()));
+            } else if (catalog.findTable(found -> found.schema().equals(table)).stream()
+                    .flatMap(found -> zone.findUnknownColumns(found).stream())
+                    .anyMatch(column -> Preflight.isRequired(table, column))) {
+                store.createColumnFiller().setStatus(table.name(), ColumnStates.ROWS, ColumnStates.Status.UNKNOWN_ZONE);
             } else if (store.getColumnStates()
-                            .getState(table.name(), ColumnStates.ROWS)
-                            .status()
-                    == ColumnStates.Status.MISSING) {
+                    .getState(table.name(), ColumnStates.ROWS)
+                    .status()
+                    .isRefused()) {
                 store.createColumnFiller().setStatus(table.name(), ColumnStates.ROWS, ColumnStates.Status.PENDING);
             }
         }
@@ -285,6 +290,7 @@ final class ReplicationSession {
     private void followStream(
             Connections source,
             SourceCatalog catalog,
+            SourceZone zone,
             TransactionBuffer buffer,
             TransactionBuffer repairBuffer,
             TransactionBuffer mergeBuffer)
@@ -296,7 +302,7 @@ final class ReplicationSession {
         long confirmedLsn = slot.requireContinuation(source.control, position.lsn());
         ColumnBackfill backfill =
                 new ColumnBackfill(store, state, absences, catalog, options.siteId(), () -> aborted.getCount() == 0);
-        backfill.updateStatuses();
+        backfill.updateStatuses(zone);
         Repair repair = Repair.begin(source.control, position, catalog, state.tablesToRepair, backfill, slot.name());
         repair.readRows(new TableReader(source.control, options.siteId(), this::reportProgress), buffer);
         PartitionProbe partitions = new PartitionProbe(source.heartbeat, catalog);
@@ -366,8 +372,10 @@ final class ReplicationSession {
                 lastCommitMicros,
                 this::isPlausibleVersion);
         StreamReader reader = new StreamReader(store, stream, assembler, gate);
-        Thread writer =
-                Thread.ofPlatform().name("postgres-heartbeat").daemon().start(() -> writeHeartbeats(source.heartbeat));
+        Thread writer = Thread.ofPlatform()
+                .name("postgres-heartbeat")
+                .daemon()
+                .start(() -> writeHeartbeats(source.heartbeat, catalog, zone));
         Thread additions =
                 Thread.ofPlatform().name("postgres-backfill").daemon().start(() -> completeAdditions(backfill));
         try {
@@ -467,10 +475,15 @@ final class ReplicationSession {
         }
     }
 
-    private void writeHeartbeats(Connection connection) {
+    private void writeHeartbeats(Connection connection, SourceCatalog catalog, SourceZone zone) {
         try {
             while (aborted.getCount() > 0) {
-                heartbeats.writeHeartbeatWhenDue(connection);
+                long dueNanos = heartbeats.awaitDueTime();
+                // A reload of the configuration files can change the zone, and leaves no trace in the catalog.
+                if (!SourceZone.read(connection, catalog.tables()).equals(zone)) {
+                    throw new SessionRestartException("PostgreSQL's time zone changed");
+                }
+                heartbeats.writeHeartbeat(connection, dueNanos);
                 if (absences.hasPassedDeadline()) {
                     throw new SessionRestartException("An added table or column has exceeded schema.rollout_timeout_s");
                 }

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * What PostgreSQL says about the site's tables, in one snapshot. A table that the source lacks is not listed.
  *
  * @param unloggedNames the declared names of the tables that PostgreSQL cannot replicate, which are not listed either
+ * @param namesakes by the declared name of a table that the source lacks, its name in another schema or letter case
  * @param isStandbyCandidate whether {@code synchronous_standby_names} may match the site's replication connection
  * @param hasWalLimit whether {@code max_slot_wal_keep_size} is set
  * @param sessionDefaults the settings that are checked only when a session starts: read-only mode and time zones
@@ -38,6 +39,7 @@ record SourceCatalog(
         List<TableSchema> schemas,
         List<SourceTable> tables,
         Set<String> unloggedNames,
+        Map<String, String> namesakes,
         TransactionSnapshot snapshot,
         boolean isStandbyCandidate,
         boolean hasWalLimit,
@@ -59,6 +61,7 @@ record SourceCatalog(
             String sessionDefaults,
             long readMicros,
             long readLsn,
+            Map<String, String> namesakes,
             Map<String, SourceTable.Relation> tables) {}
 
     static SourceCatalog read(Connection connection, List<TableSchema> schemas, String publication)
@@ -119,6 +122,7 @@ record SourceCatalog(
                     schemas,
                     tables,
                     unloggedNames,
+                    reply.namesakes,
                     reply.snapshot,
                     reply.isStandbyCandidate,
                     reply.hasWalLimit,
@@ -156,6 +160,7 @@ record SourceCatalog(
     SourceCatalog requireSameAs(SourceCatalog earlier) {
         if (!getFingerprints().equals(earlier.getFingerprints())
                 || !unloggedNames.equals(earlier.unloggedNames)
+                || !namesakes.equals(earlier.namesakes)
                 || isStandbyCandidate != earlier.isStandbyCandidate
                 || hasWalLimit != earlier.hasWalLimit
                 || !sessionDefaults.equals(earlier.sessionDefaults)

@@ -174,6 +174,14 @@ record SourcePosition(
                 .map(tree -> Json.MAPPER.convertValue(tree, TableFingerprint.class));
     }
 
+    /** Returns whether the source had a column at a position of any format, or had lost it by then. */
+    static boolean hasHadColumn(String json, TableSchema table, ColumnSchema column) {
+        return findFingerprint(json, table)
+                        .filter(fingerprint -> fingerprint.columns().containsKey(column.declaredName()))
+                        .isPresent()
+                || findLostColumn(json, table, column).isPresent();
+    }
+
     /** Returns one of the {@link #lostColumns} of a position of any format. */
     static Optional<TableFingerprint.Column> findLostColumn(String json, TableSchema table, ColumnSchema column) {
         return Optional.ofNullable(parseTree(json).path("lost_columns").get(getKey(table, column)))

@@ -28,6 +28,9 @@ final class SourceState {
     /** By an added table's name, the open transactions that may have written it before it was published. */
     final Map<String, Set<String>> unpublishedWriters = new ConcurrentHashMap<>();
 
+    /** By table and column name, the last commit before the source got a column whose default the site had served. */
+    final Map<List<String>, Long> lastDefaultedVersions = new ConcurrentHashMap<>();
+
     volatile @Nullable BackfillProgress backfillProgress;
     volatile @Nullable String copyError;
     /** Why an added column or table cannot be read. The site follows the others meanwhile. */

@@ -1,5 +1,6 @@
 package dev.carpool.site.postgres;
 
+import dev.carpool.core.SqlText;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
@@ -108,6 +109,11 @@ record SourceTable(TableSchema schema, Relation relation) {
 
     String getSqlName() {
         return relation.sqlName;
+    }
+
+    /** Returns a name that no table earlier in the search path can hide. */
+    String getQualifiedSqlName() {
+        return relation.sqlNamespace + "." + SqlText.quoteIdentifier(schema.declaredName());
     }
 
     Optional<Column> findColumn(ColumnSchema column) {

@@ -100,7 +100,12 @@ final class TableReader {
         String leavesSql =
                 table.relation().leaves().keySet().stream().map(String::valueOf).collect(Collectors.joining(","));
         return "COPY (SELECT %s, %s END FROM %s WHERE tableoid = ANY ('{%s}') AND %s) TO STDOUT"
-                .formatted(String.join(", ", fields), oversizedIndexSql, table.getSqlName(), leavesSql, conditionSql);
+                .formatted(
+                        String.join(", ", fields),
+                        oversizedIndexSql,
+                        table.getQualifiedSqlName(),
+                        leavesSql,
+                        conditionSql);
     }
 
     /** Parses COPY's text format. It removes the escapes in place. */

@@ -381,10 +381,9 @@ final class PayloadProducer {
             AtomicLong byteCount = new AtomicLong();
             Map<String, IntRanges> changedDates =
                     new TreeMap<>(scanner.getChangedDates(reader, advance.fromVersion(), advance.toVersion()));
-            // While a served column is compared with the source, a hub must not take its aggregate rows for unchanged.
-            store.getColumnStates().getStates(ColumnStates.Status.PENDING).stream()
-                    .filter(state -> state.firstVersion() != ColumnStates.NO_VERSION)
-                    .forEach(state -> changedDates.put(state.table(), IntRanges.ALL));
+            store.getColumnStates()
+                    .findUnverifiedTables(advance.toVersion())
+                    .forEach(table -> changedDates.put(table, IntRanges.ALL));
             changedDates.forEach((table, dates) -> {
                 List<String> columns = advance.changeColumns().get(table);
                 List<byte[]> chunks = new ArrayList<>();

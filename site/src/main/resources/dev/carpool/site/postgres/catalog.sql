@@ -10,10 +10,12 @@ WITH server AS (
                           WHEN entry[1] LIKE '"%' THEN replace(substr(entry[1], 2, length(entry[1]) - 2), '""', '"')
                           ELSE lower(entry[1]) END AS namespace
     FROM regexp_matches(current_setting('search_path'), '(("[^"]*")+|[^,\s]+)', 'g') WITH ORDINALITY AS m (entry, position)
+), declared AS MATERIALIZED (
+    SELECT * FROM json_to_recordset(?::json) AS d (name text, namespace text, column_names text[], known_columns json)
 ), found AS (
     SELECT DISTINCT ON (d.name) d.name, d.column_names, d.known_columns,
            c.oid, c.relkind, c.relpersistence, c.relreplident, c.reltuples, c.relnamespace, n.nspname
-    FROM json_to_recordset(?::json) AS d (name text, namespace text, column_names text[], known_columns json)
+    FROM declared d
     JOIN pg_class c ON c.relname = d.name::name AND c.relkind NOT IN ('i', 'I', 'c')
     JOIN pg_namespace n ON n.oid = c.relnamespace
     LEFT JOIN search_path p ON p.namespace = n.nspname::text
@@ -161,5 +163,11 @@ SELECT json_build_object(
     'session_defaults', concat(current_setting('default_transaction_read_only'), ARRAY(
         SELECT setrole || entry FROM pg_db_role_setting, unnest(setconfig) entry WHERE entry ILIKE 'timezone=%'
         AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())) ORDER BY 1)),
+    'namesakes', (SELECT coalesce(json_object_agg(name, sql_name), '{}') FROM (
+        SELECT d.name, (
+            SELECT min(format('%I.%I', nspname, relname)) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+            WHERE lower(relname) = lower(d.name COLLATE "C") AND relkind IN ('r', 'p', 'v', 'm', 'f')
+              AND nspname !~ '^pg_' AND nspname <> 'information_schema') AS sql_name
+        FROM declared d WHERE d.name NOT IN (SELECT name FROM found) OFFSET 0) candidates WHERE sql_name IS NOT NULL),
     'tables', (SELECT coalesce(json_object_agg(name, to_jsonb(tables) - 'name'), '{}') FROM tables))
 FROM lower(current_setting('synchronous_standby_names')) AS names

@@ -139,6 +139,23 @@ class AbsencesTest extends TestingSourceBase {
         assertRefused("returns", "id");
     }
 
+    @ParameterizedTest
+    @CsvSource({"pos.returns", "public.\"Returns\""})
+    void refusesAnAddedTableWithANamesakeUntilItIsDeclared(String sqlName) throws SQLException {
+        startWithAdditions();
+        assertThat(readValues("returns", "id")).isEmpty();
+
+        site.execute("CREATE SCHEMA pos; CREATE TABLE %s (id int PRIMARY KEY); INSERT INTO sales VALUES (2)"
+                .formatted(sqlName));
+
+        assertRefused("returns", "id");
+        assertThat(site.source.getWarnings()).anyMatch(warning -> warning.contains(sqlName));
+        assertThat(readValues("sales", "id")).containsExactly("1", "2");
+
+        declareAbsences("returns");
+        assertThat(readValues("returns", "id")).isEmpty();
+    }
+
     private void startWithAdditions() throws SQLException {
         createSite(SALES);
         site.execute("INSERT INTO sales VALUES (1)");

@@ -157,6 +157,77 @@ class ColumnBackfillTest extends TestingSourceBase {
         assertThat(site.getIncarnation() == incarnation).isEqualTo(keepsIncarnation);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT
+            UPDATE items SET note = 'none'
+            """)
+    void refusesTheVersionsAtWhichItServedAnotherDefault(String laterSql) throws SQLException {
+        startItems();
+        site.changeSchema(ITEMS.formatted(", note text DEFAULT 'none'"));
+        long servedVersion = getCurrentVersion();
+        site.checkReadable(servedVersion);
+        site.close();
+        site.execute("ALTER TABLE items ADD note text DEFAULT 'other'");
+        long alteredVersion = getCurrentVersion();
+        site.execute(laterSql);
+        site.start();
+        site.awaitBackfill();
+
+        assertTooOld("note", servedVersion);
+        assertTooOld("note", alteredVersion);
+        assertThat(site.source.getStore().getColumnStates().findUnverifiedTables(alteredVersion))
+                .containsExactly("items");
+        checkReadable("note");
+        site.assertEqualToSource(NOTES, "items");
+    }
+
+    @Test
+    void keepsTheVersionsOfADefaultThatTheStoreConfirms() throws SQLException {
+        startItems();
+        site.changeSchema(ITEMS.formatted(", note text DEFAULT 'none'"));
+        long servedVersion = site.awaitVersion();
+
+        site.execute("ALTER TABLE items ADD note text DEFAULT 'none'; INSERT INTO items VALUES (0, 0, 'new')");
+        site.awaitBackfill();
+
+        site.source.getStore().checkReadable(Map.of("items", List.of("note")), servedVersion);
+    }
+
+    @Test
+    void refusesTheVersionsOfAnEarlierDefault() throws SQLException {
+        startItems();
+        site.changeSchema(ITEMS.formatted(", note text DEFAULT 'first'"));
+        long servedVersion = getCurrentVersion();
+        site.checkReadable(servedVersion);
+
+        site.changeSchema(ITEMS.formatted(", note text DEFAULT 'second'"));
+
+        assertTooOld("note", servedVersion);
+        checkReadable("note");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0", "5"})
+    void refusesTheVersionsAtWhichTheStoreHadADroppedColumn(int copiedAmount) throws SQLException {
+        createSite(ITEMS.formatted(""));
+        site.execute("INSERT INTO items VALUES (1, %d)".formatted(copiedAmount));
+        site.settings.put("absent_tables.7", "items.amount");
+        site.startAndAwait();
+        site.close();
+        site.execute("INSERT INTO items VALUES (2, 9)");
+        long earlierVersion = getCurrentVersion();
+        site.execute("ALTER TABLE items DROP amount");
+        site.start();
+        site.awaitBackfill();
+
+        assertTooOld("amount", earlierVersion);
+        site.source.getStore().checkReadable(Map.of("items", List.of("id")), earlierVersion);
+        assertThat(site.querySite("SELECT count(*) FROM %s", "items", earlierVersion))
+                .containsExactly(List.of("2"));
+        checkReadable("amount");
+    }
+
     @Test
     void neverReplacesARenamedColumnByItsDefault() throws SQLException {
         long incarnation = startItems();
@@ -251,5 +322,12 @@ class ColumnBackfillTest extends TestingSourceBase {
 
     private void checkReadable(String column) {
         site.source.getStore().checkReadable(Map.of("items", List.of(column)), site.awaitVersion());
+    }
+
+    private void assertTooOld(String column, long version) {
+        assertFails(
+                ErrorCode.SNAPSHOT_TOO_OLD,
+                "items." + column,
+                () -> site.source.getStore().checkReadable(Map.of("items", List.of(column)), version));
     }
 }

@@ -273,22 +273,6 @@ class SourceVersionsTest extends TestingSourceBase {
         assertThat(site.querySite(TIMES, "t", site.awaitVersion())).containsExactly(List.of("2026-03-02 08:00:00"));
     }
 
-    @Test
-    void keepsFollowingTimestamptzWithoutZoneIfTheServerLogsInUtc() throws SQLException {
-        createSite(
-                "",
-                "CREATE TABLE t (id int PRIMARY KEY, sold_at timestamptz)",
-                "CREATE TABLE t (id int PRIMARY KEY, sold_at timestamp)");
-        long incarnation = site.startAndAwait();
-        site.close();
-        site.execute("CREATE ROLE successor LOGIN REPLICATION; GRANT SELECT ON t TO successor");
-        site.execute("TRUNCATE t; INSERT INTO t VALUES (1, '2026-03-02 08:00Z')");
-        site.start("successor");
-
-        assertThat(site.querySite(TIMES, "t", site.awaitVersion())).containsExactly(List.of("2026-03-02 08:00:00"));
-        assertThat(site.getIncarnation()).isEqualTo(incarnation);
-    }
-
     private void createEnumTable() throws SQLException {
         createSite(
                 "",

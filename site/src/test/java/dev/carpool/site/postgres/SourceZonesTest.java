@@ -81,6 +81,48 @@ class SourceZonesTest extends TestingSourceBase {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"id, t", "sold_at, u"})
+    void refusesOnlyWhatNeedsAZoneThatItCannotRead(String keyColumn, String readableTable) throws SQLException {
+        String schemaFormat =
+                "CREATE TABLE u (id int PRIMARY KEY); CREATE TABLE t (id int, day date NOT NULL, sold_at %s, PRIMARY KEY (%s))";
+        createSite(
+                "", schemaFormat.formatted("timestamptz", keyColumn), schemaFormat.formatted("timestamp", keyColumn));
+        site.startAndAwait();
+        site.close();
+        site.execute("CREATE ROLE %s LOGIN REPLICATION; GRANT SELECT ON t, u TO %1$s".formatted(site.name));
+        site.execute("INSERT INTO t VALUES (1, '2026-03-02', '2026-03-02 08:00Z'); INSERT INTO u VALUES (2)");
+        site.start(site.name);
+        Map<String, List<String>> columns = Map.of("t", List.of("sold_at"));
+
+        long version = site.awaitVersion();
+        assertThatThrownBy(() -> site.source.getStore().checkReadable(columns, version))
+                .hasMessageContaining("SET TimeZone = 'UTC'");
+        assertThat(site.source.getWarnings()).anyMatch(warning -> warning.contains("SET TimeZone = 'UTC'"));
+        site.source.getStore().checkReadable(Map.of(readableTable, List.of("id")), version);
+        site.assertEqualToSource("SELECT id FROM %s", "u");
+
+        site.execute("ALTER DATABASE %s SET TimeZone = 'UTC'".formatted(site.name));
+        site.awaitBackfill();
+        site.source.getStore().checkReadable(columns, site.awaitVersion());
+        site.assertEqualToSource(EPOCH_SECONDS, "t");
+    }
+
+    @Test
+    void stallsOnceAReloadChangesTheZone() throws SQLException {
+        createSite("", SCHEMA_FORMAT.formatted("timestamp"), SCHEMA_FORMAT.formatted("timestamptz"));
+        site.startAndAwait();
+        try {
+            site.execute("ALTER SYSTEM SET TimeZone = 'America/New_York'");
+            site.execute("SELECT pg_reload_conf()");
+
+            assertThatThrownBy(site.source::awaitCommitVersion).hasMessageContaining("TimeZone=America/New_York");
+        } finally {
+            site.execute("ALTER SYSTEM RESET TimeZone");
+            site.execute("SELECT pg_reload_conf()");
+        }
+    }
+
     private void setNewYorkZone() throws SQLException {
         site.execute("ALTER DATABASE %s SET TimeZone = 'America/New_York'".formatted(site.name));
     }

@@ -235,7 +235,7 @@ final class TestingScanSite implements AutoCloseable {
     void refillAmounts(String amount) {
         TableSchema sales = CATALOG.getTable("sales");
         store.createColumnFiller().fillConstant(sales, sales.getColumn("amount"), amount);
-        store.createColumnFiller().setStatus("sales", "amount", ColumnStates.Status.FILLED);
+        store.createColumnFiller().markReadable("sales", "amount", ColumnStates.Status.FILLED, 0);
     }
 
     long deleteLine(int receiptId, int lineNumber) {

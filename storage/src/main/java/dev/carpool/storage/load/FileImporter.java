@@ -106,7 +106,8 @@ public final class FileImporter implements TableLoader {
 
     /** The directory may have been deleted after the first import. */
     @Override
-    public void loadAddedTable(DuckDBConnection connection, VersionedTable table) throws SQLException {
+    public void loadAddedTable(DuckDBConnection connection, VersionedTable table, List<ColumnSchema> laterColumns)
+            throws SQLException {
         if (directory != null && Files.exists(directory)) {
             if (findFile(table.getSchema()).isEmpty()) {
                 // The store may have got other tables since this importer was created.
@@ -115,7 +116,8 @@ public final class FileImporter implements TableLoader {
                         "SELECT regexp_replace(table_name, '(#[0-9]+)+$', '') FROM duckdb_tables() WHERE schema_name = 'live'",
                         row -> row.getString(1)));
             }
-            load(connection, table);
+            new FileImporter(directory, options, csvOptions, omissions.withLaterColumns(laterColumns))
+                    .load(connection, table);
         }
     }
 

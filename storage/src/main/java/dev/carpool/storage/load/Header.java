@@ -92,6 +92,14 @@ record Header(List<String> names) {
      * recovery, those of a column that the site's catalog lacks so far.
      */
     private void checkUnusedFields(TableSchema table, List<Integer> fieldIndexes, ImportOmissions omissions) {
+        for (ColumnSchema column : omissions.laterColumns()) {
+            if (!findIndexes(column).isEmpty()) {
+                throw new CarpoolException(
+                        ErrorCode.UNDEFINED_COLUMN,
+                        "the header has column \"%s\", which was added after the table"
+                                .formatted(column.declaredName()));
+            }
+        }
         Set<Integer> knownIndexes = new HashSet<>(fieldIndexes);
         if (!omissions.isRecovery()) {
             table.droppedColumns().forEach(column -> knownIndexes.addAll(findIndexes(column)));

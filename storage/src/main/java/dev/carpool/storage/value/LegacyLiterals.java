@@ -11,7 +11,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Reads the literals of stored defaults and views. Those hold their text as it was written, and releases up to 77df4f52
+ * Reads the literals of stored defaults and views. Those hold their text as it was written, and earlier releases
  * accepted spellings that are now refused. Such text keeps the value that it had. New input must never get here.
  */
 public final class LegacyLiterals {
@@ -77,7 +77,7 @@ public final class LegacyLiterals {
             case UUID -> input.replace("-", "");
             case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> rewriteDateTime(input, type);
             case INTERVAL ->
-                input.startsWith("p") ? input.toUpperCase(Locale.ROOT).replace("+", "") : sumIntervalParts(input);
+                input.startsWith("p") ? input.toUpperCase(Locale.ROOT).replace("+", "") : rewriteInterval(input);
             default -> input;
         };
     }
@@ -112,6 +112,18 @@ public final class LegacyLiterals {
                         .plus(literal.micros(), ChronoUnit.MICROS)
                         .plusSeconds(isWest ? seconds : -seconds)
                 + "Z";
+    }
+
+    /** Up to 4b4bc3cf, a default could have a number without a unit, with the meaning that PostgreSQL gives it. */
+    private String rewriteInterval(String input) {
+        if (!isDefault || TemporalValues.LONG_CLOCK_FIELD.matcher(input).find()) {
+            return sumIntervalParts(input);
+        }
+        try {
+            return TemporalValues.formatInterval(IntervalLiteral.parse(input, defaultUnit));
+        } catch (CarpoolException _) {
+            return sumIntervalParts(input);
+        }
     }
 
     /** Sums the parts of an interval, in which a unit could repeat and separators could be missing. */

@@ -18,7 +18,16 @@ import java.util.regex.Pattern;
 final class TemporalValues {
     private static final Set<String> UTC_NAMES = Set.of("z", "utc", "gmt");
     private static final Pattern UNIT_OR_CLOCK = Pattern.compile("[a-zA-Z:]");
-    private static final Pattern LONG_CLOCK_FIELD = Pattern.compile(":\\d{3}");
+    static final Pattern LONG_CLOCK_FIELD = Pattern.compile(":\\d{3}");
+    /** PostgreSQL ends a field at a decimal comma, and at the colon of .NET's {@code 1.02:03:04}. */
+    private static final Pattern MISREAD_SEPARATOR = Pattern.compile("(?<![a-zA-Z]),\\d|\\.\\d*+:");
+    /**
+     * A number that is followed neither by a unit nor, as whole days, by a time. A minus before such days may or may not
+     * apply to an unsigned time.
+     */
+    private static final Pattern NUMBER_WITHOUT_UNIT = Pattern.compile(
+            "(?i)(?<![\\d.:])(?!(?<!-)\\d++\\s++\\d++:|\\d++\\s++[-+]\\d++:|\\d++-\\d|(?<=\\d-)\\d)[\\d.]++(?!:|\\s*+(?!ago)[a-z])");
+
     private static final DateTimeFormatter TIMESTAMP_FORMAT =
             DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss.SSSSSS", Locale.ROOT);
     private static final long SECOND_MICROS = 1_000_000;
@@ -67,12 +76,15 @@ final class TemporalValues {
         return TIMESTAMP_FORMAT.format(timestamp);
     }
 
-    /** Refuses a number without a unit, and a clock field of three digits, since their writer may mean another value. */
+    /** Refuses a number without a unit, a decimal comma and a clock field of three digits, since their writer may mean another value. */
     static String parseInterval(String text, SqlType type) {
         IntervalLiteral literal = parseLiteral(text, type, () -> IntervalLiteral.parse(text, TimeUnit.SECOND));
-        boolean hasUnit = UNIT_OR_CLOCK.matcher(text).find()
+        boolean hasUnits = (UNIT_OR_CLOCK.matcher(text).find()
+                        && !NUMBER_WITHOUT_UNIT.matcher(text).find())
                 || InputText.stripWhitespace(text).equals("0");
-        if (!hasUnit || LONG_CLOCK_FIELD.matcher(text).find()) {
+        if (!hasUnits
+                || MISREAD_SEPARATOR.matcher(text).find()
+                || LONG_CLOCK_FIELD.matcher(text).find()) {
             throw createFormatError(text, type);
         }
         if (literal.isRounded()) {
@@ -81,6 +93,10 @@ final class TemporalValues {
         if (Math.abs(literal.micros() / (3600 * SECOND_MICROS)) > MAX_INTERVAL_HOURS) {
             throw createOverflowError(text);
         }
+        return formatInterval(literal);
+    }
+
+    static String formatInterval(IntervalLiteral literal) {
         return literal.months() + " months " + literal.days() + " days " + literal.micros() + " microseconds";
     }
 

@@ -78,30 +78,39 @@ final class AddedTables {
                 .toList();
     }
 
-    /** A site that had followed each change would have read the file with the table's first columns. */
+    /**
+     * A site that had followed each change would have read the file with the table's first columns. That does not hold
+     * for a file that was refused, or that has a later column.
+     */
     private void importTable(VersionedTable table, TableLoader loader, Runnable importRecorder) {
         TableSchema schema = table.getSchema();
         VersionedTable original = new VersionedTable(createOriginalSchema(schema));
-        boolean isOriginalLoaded =
-                !original.getSchema().columns().equals(schema.columns()) && tryLoad(original, loader);
+        boolean isOriginalLoaded = !original.getSchema().columns().equals(schema.columns())
+                && findFailedTables().noneMatch(state -> state.table().equals(schema.name()))
+                && tryLoad(original, schema, loader);
         tables.write(connection -> {
             if (isOriginalLoaded) {
                 table.drop(connection);
                 new TableMigration(connection, tables.getState()).alterTable(original.getSchema(), schema);
             } else {
                 original.drop(connection);
-                loader.loadAddedTable(connection, table);
+                loader.loadAddedTable(connection, table, List.of());
             }
             importRecorder.run();
             return createState(schema, Status.FILLED);
         });
     }
 
-    private boolean tryLoad(VersionedTable table, TableLoader loader) {
+    private boolean tryLoad(VersionedTable table, TableSchema currentSchema, TableLoader loader) {
+        List<ColumnSchema> laterColumns = currentSchema.columns().stream()
+                .filter(column -> table.getSchema()
+                        .findDeclaredColumn(column.declaredName())
+                        .isEmpty())
+                .toList();
         try {
             tables.write(connection -> {
                 table.createEmpty(connection);
-                loader.loadAddedTable(connection, table);
+                loader.loadAddedTable(connection, table, laterColumns);
                 return tables.getState();
             });
             return true;

@@ -24,29 +24,49 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ColumnFiller {
     private final StoreTables tables;
+    private final CommitQueue queue;
     private final Consumer<Database.ConnectionFunction<StoreState>> writer;
 
     /** {@code writer} runs a transaction under the store's lock, after the pending commits. */
-    ColumnFiller(StoreTables tables, Consumer<Database.ConnectionFunction<StoreState>> writer) {
+    ColumnFiller(StoreTables tables, CommitQueue queue, Consumer<Database.ConnectionFunction<StoreState>> writer) {
         this.tables = tables;
+        this.queue = queue;
         this.writer = writer;
     }
 
-    /** A column that becomes readable for the first time is so from the latest commit on. */
+    /** Changes only the status. A column without a first version needs {@link #markReadable} to become readable. */
     public void setStatus(String table, String column, Status status) {
         if (tables.getState().columnStates().getState(table, column).status() == status) {
             return;
         }
         writer.accept(_ -> {
-            StoreState state =
-                    status == Status.MISSING ? revokeValues(tables.getState(), table, column) : tables.getState();
+            StoreState state = status.isRefused() ? revokeValues(tables.getState(), table, column) : tables.getState();
             long firstVersion = state.columnStates().getState(table, column).firstVersion();
-            if (status == Status.FILLED || status == Status.DEFAULTED) {
-                firstVersion = Math.min(firstVersion, state.progress().commitVersion());
-            }
             return state.withColumnStates(
                     state.columnStates().withState(new State(table, column, status, firstVersion)));
         });
+    }
+
+    /**
+     * Makes a column readable from the latest commit on. If that is too old or was closed, it adds an empty one first.
+     *
+     * @param sourceMicros a time at which the source had these values, and which the stream has passed
+     */
+    public void markReadable(String table, String column, Status status, long sourceMicros) {
+        long commitVersion = tables.getState().progress().commitVersion();
+        if (commitVersion < sourceMicros || commitVersion <= tables.getState().closedBound()) {
+            queue.addEmptyCommit(sourceMicros);
+        }
+        writer.accept(_ -> {
+            StoreState state = tables.getState();
+            return state.withColumnStates(state.columnStates()
+                    .withState(new State(table, column, status, state.progress().commitVersion())));
+        });
+    }
+
+    /** Returns whether a commit after {@code version} has replaced or deleted a row, which no backfill sees. */
+    public boolean hasRemovedRows(String table, long version) {
+        return tables.hasRemovedRows(tables.getTable(table), version);
     }
 
     /** Tracks one backfill at a time, until {@link #stopTracking}. */

@@ -102,13 +102,23 @@ final class CommitQueue {
         sourcePosition = commit.sourcePosition();
     }
 
+    /** Enqueues a commit without changes, at {@code sourceMicros} or else just above the last version. */
+    synchronized void addEmptyCommit(long sourceMicros) {
+        long previousVersion = lastCommitVersion;
+        enqueue(new Commit(issueReplicatedVersion(sourceMicros, 0), previousVersion, List.of()));
+    }
+
     /** The source has already committed, so an implausible time or minVersion cannot be refused. It is ignored. */
     synchronized long issueReplicatedVersion(ReplicatedCommit commit) {
-        long lowestVersion = clock.correctSourceTime(commit.commitMicros());
-        if (clock.isPlausible(commit.minVersion())) {
-            lowestVersion = Math.max(lowestVersion, commit.minVersion() + 1);
+        return issueReplicatedVersion(commit.commitMicros(), commit.minVersion());
+    }
+
+    private long issueReplicatedVersion(long commitMicros, long minVersion) {
+        long lowestVersion = clock.correctSourceTime(commitMicros);
+        if (clock.isPlausible(minVersion)) {
+            lowestVersion = Math.max(lowestVersion, minVersion + 1);
         } else {
-            LOGGER.error("Ignoring min_version={}, which exceeds site.max_clock_skew_s", commit.minVersion());
+            LOGGER.error("Ignoring min_version={}, which exceeds site.max_clock_skew_s", minVersion);
         }
         markTime();
         long version = clock.issueVersion(lowestVersion);

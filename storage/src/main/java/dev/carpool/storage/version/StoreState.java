@@ -28,10 +28,10 @@ record StoreState(
     /**
      * Format 2 added the stored catalog, the column states and the digests of transactions. Format 3 added the digests of
      * requests, the columns of {@link ZeroSigns}, and the components of {@link Incarnation} after its second. Format 4
-     * records that {@link EmptyRowGroupRepair} is not needed. Format 5 added the merges, and format 6 the
-     * barrier's version.
+     * records that {@link EmptyRowGroupRepair} is not needed. Format 5 added the merges, format 6 the
+     * barrier's version, and format 7 the status UNKNOWN_ZONE.
      */
-    static final int FORMAT_VERSION = 6;
+    static final int FORMAT_VERSION = 7;
 
     StoreState {
         merges = Objects.requireNonNullElse(merges, MergeIntervals.EMPTY);

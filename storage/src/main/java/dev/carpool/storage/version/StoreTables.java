@@ -166,6 +166,13 @@ final class StoreTables {
                 .isEmpty();
     }
 
+    /** Returns whether a commit after {@code version} has replaced or deleted a row. */
+    boolean hasRemovedRows(VersionedTable table, long version) {
+        String sql = "SELECT 1 FROM %s WHERE %s > %d LIMIT 1"
+                .formatted(table.getHistorySql(), VersionedTable.REMOVED, version);
+        return !database.query(sql, _ -> true).isEmpty();
+    }
+
     List<TableSchema> findEmptyTables() {
         return getTables().stream()
                 .filter(table -> !state.hasCommits(table.getSchema().name()) && !hasRows(table))

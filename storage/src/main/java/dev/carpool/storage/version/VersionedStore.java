@@ -189,7 +189,7 @@ public final class VersionedStore implements AutoCloseable {
     }
 
     public ColumnFiller createColumnFiller() {
-        return new ColumnFiller(tables, transaction -> {
+        return new ColumnFiller(tables, queue, transaction -> {
             long incarnation = getIncarnation();
             writer.runLocked(() -> {
                 health.checkAvailable();

@@ -284,7 +284,7 @@ class FileImporterTest {
                 () -> VersionedStore.open(
                         database,
                         options,
-                        (connection, table) ->
-                                new FileImporter(importDirectory, options).loadAddedTable(connection, table)));
+                        (connection, table) -> new FileImporter(importDirectory, options)
+                                .loadAddedTable(connection, table, List.of())));
     }
 }

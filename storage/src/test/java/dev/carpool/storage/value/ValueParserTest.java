@@ -58,6 +58,7 @@ class ValueParserTest {
             timestamp        | 2024-02-03;2024-02-03T04:05:06.1234560;2024-12-31 24:00;2024-02-03 04:05:60;2024-02-03 25:00
             timestamptz      | 2024-02-03 04:05:06;2024-02-03T04:05:06Z;2024-01-01 00:00:00+05:30;1800-01-01 00:00:00-04:56:02
             interval         | 0;1 year 2 mons 3 days 04:05:06.5;-1 days +02:00:00;-00:00:01;100:00:00;2 weeks 90 minutes;-3 years -1 mons;1 fortnight
+            interval         | 1.5 hours;1h 30m;3 04:05:06;-3 -04:05;+1-2 +3 +4:05:06;-1 day, 2:03:04;1 day,2 hours;@ 2 days ago;P1Y2M3DT4H5M6.5S;PT-1.5H
             uuid             | A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11;{a0eebc999c0b4ef8bb6d6bb9bd380a11};a0eebc99
             """)
     void agreesWithPostgres(String typeName, String texts) throws SQLException {
@@ -110,7 +111,24 @@ class ValueParserTest {
                 ErrorCode.INVALID_DATETIME_FORMAT, text, () -> ValueParser.parse(text, parseType(typeName))));
     }
 
-    /** The expected values are those of release 77df4f52. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            1,5 hours
+            ,5 hours
+            1 000 hours
+            1.02:03:04
+            1.5 02:03:04
+            -1 02:03:04
+            02:03,5
+            1h30
+            1 hour 30
+            1 day 2 ago
+            """)
+    void refusesAnIntervalWithANumberThatHasNoUnit(String text) {
+        assertFails(ErrorCode.INVALID_DATETIME_FORMAT, text, () -> ValueParser.parse(text, parseType("interval")));
+    }
+
+    /** The expected values are those of the earlier releases. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             timestamptz | 2026-03-08 10:30 PM-08  | 2026-03-09 06:30:00.000000
@@ -119,6 +137,7 @@ class ValueParserTest {
             date[]      | {2026/03-08,NULL}       | {2026-03-08,NULL}
             interval    | 01:023 days             | 0 months 3 days 3720000000 microseconds
             interval    | 3 days 3 days           | 0 months 6 days 0 microseconds
+            interval    | 1h30                    | 0 months 0 days 3630000000 microseconds
             """)
     void storedDefaultKeepsAValueThatNewInputCannotHave(String typeName, String text, String expected) {
         ColumnSchema column =

@@ -199,6 +199,46 @@ class StoreSchemaChangeTest {
         assertThat(readRows(1)).containsExactly("7|1|0.10000000149011612|new");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void importsTheFieldOfAColumnThatWasAddedAfterItsTable(boolean isFirstFileRefused) throws IOException {
+        String otherDdl = "CREATE TABLE other (site_id int, id int PRIMARY KEY);";
+        catalog = parseCatalog(otherDdl);
+        openStore(catalog);
+        Files.writeString(importDirectory.resolve("t.csv"), "id\nx\n");
+        for (String columns : List.of("id int PRIMARY KEY", "id int PRIMARY KEY, unit_fee int DEFAULT 0")) {
+            catalog = deriveCatalog(otherDdl + createDdl(columns));
+            if (isFirstFileRefused) {
+                store.getLifecycle().changeCatalog(catalog);
+            }
+        }
+
+        Files.writeString(importDirectory.resolve("t.csv"), "Id;Unit Fee\n1;30\n");
+        restartStore(catalog);
+
+        assertThat(readRows(1)).containsExactly("7|1|30");
+    }
+
+    @Test
+    void readsACorrectedFileWithTheCurrentColumns() throws IOException {
+        String otherDdl = "CREATE TABLE other (site_id int, id int PRIMARY KEY);";
+        catalog = parseCatalog(otherDdl);
+        openStore(catalog);
+        Files.writeString(importDirectory.resolve("t.csv"), "id,rate,note\nx,0,\n");
+        for (String columns : List.of(
+                "id int PRIMARY KEY, rate real, note text",
+                "id int PRIMARY KEY, rate float8",
+                "id int PRIMARY KEY, rate float8, note text DEFAULT 'default'")) {
+            catalog = deriveCatalog(otherDdl + createDdl(columns));
+            store.getLifecycle().changeCatalog(catalog);
+        }
+
+        Files.writeString(importDirectory.resolve("t.csv"), "id,rate,note\n1,0.1,exported\n");
+        restartStore(catalog);
+
+        assertThat(readRows(1)).containsExactly("7|1|0.1|exported");
+    }
+
     @Test
     void offlineStoreAppliesEachWideningThatItMissed() {
         createStore("id int PRIMARY KEY, a int");
