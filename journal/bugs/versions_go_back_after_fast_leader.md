@@ -14,3 +14,5 @@ Every later commit to a saved table had to be above that answer, so joins with i
 **Cost:** None. With most sites offline too, the leader has no evidence, and follows its clock.
 
 **Test:** `NodeFaultTest.answerWithoutSitesIgnoresALeaderThatStartsFarAhead` fails without the fix.
+
+A later tester found the same cause as leader_clock_blocks_saved_tables, and that reproduction passes. A log that already holds such an answer keeps it until the clocks reach its version.

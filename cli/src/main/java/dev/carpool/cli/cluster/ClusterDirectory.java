@@ -25,6 +25,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.PathMatcher;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
@@ -57,6 +58,20 @@ public final class ClusterDirectory {
 
     Path getClusterFile() {
         return resolve("cluster.json");
+    }
+
+    /** Returns whether a node has recorded a client's transaction, query or change. Nodes outlive the command that starts them. */
+    boolean hasClientRecords() throws IOException {
+        Path nodes = resolve("nodes");
+        PathMatcher matcher =
+                nodes.getFileSystem().getPathMatcher("glob:*/data/{commit-tokens.jsonl,audit/*,history/*}");
+        if (!Files.isDirectory(nodes)) {
+            return false;
+        }
+        try (Stream<Path> files = Files.find(
+                nodes, 4, (file, attributes) -> attributes.size() > 0 && matcher.matches(nodes.relativize(file)))) {
+            return files.findAny().isPresent();
+        }
     }
 
     /** Returns the specification of a cluster on this machine. */

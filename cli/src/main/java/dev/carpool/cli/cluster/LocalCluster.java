@@ -332,7 +332,8 @@ public final class LocalCluster {
 
     private boolean hasStarted() throws IOException {
         return Files.exists(directory.resolve("started.marker"))
-                || !findProcesses().isEmpty();
+                || !findProcesses().isEmpty()
+                || directory.hasClientRecords();
     }
 
     /** Returns whether the stored state of a first start that did not finish is valid under {@code options}. */
@@ -344,7 +345,7 @@ public final class LocalCluster {
                 && LocalSpecBuilder.hasSameSites(existing, options);
     }
 
-    /** A site may have acknowledged transactions, so the directories are not deleted. */
+    /** A crash may have lost the record of an acknowledged request, so the directories are not deleted. */
     private void archiveUnfinishedNodes() throws IOException {
         Path archive = Files.createTempDirectory(directory.resolve(""), "unfinished-");
         Files.move(directory.resolve("nodes"), archive.resolve("nodes"));

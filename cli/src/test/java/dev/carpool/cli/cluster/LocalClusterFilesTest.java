@@ -87,6 +87,18 @@ class LocalClusterFilesTest {
                 .isDirectoryRecursivelyContaining("glob:**/unfinished-*/nodes/coordinator-1/data/log");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"site-1/data/commit-tokens.jsonl", "coordinator-1/data/audit/1", "coordinator-1/data/history/1"})
+    void clusterThatServedAfterAnInterruptedFirstStartIsNotReplaced(String recordFile) throws IOException {
+        configureCluster(Map.of());
+        Path records = writeFile("cluster/nodes/" + recordFile, "{}\n");
+        writeFile("schema.sql", SCHEMA.replace("amount integer", "amount bigint"));
+
+        assertThatThrownBy(() -> configureCluster(Map.of())).hasMessageContaining("a different schema");
+        assertThat(records).exists();
+    }
+
     @Test
     void movedDirectoryUsesItsOwnSchemaFile() throws IOException {
         configureCluster(Map.of());
