@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -59,6 +60,12 @@ final class TestingScheduler implements ResultReader, AutoCloseable {
 
     final Map<Integer, TableFileService> tableFilesByNode = new ConcurrentHashMap<>();
 
+    /** Each runs at the start of one execution, which then takes a version of the present. */
+    final Queue<Callable<?>> executionHooks = new ConcurrentLinkedQueue<>();
+
+    /** The version at which an offline site holds the queries that accept it, or 0. */
+    volatile long fallbackVersion;
+
     volatile boolean isHolding;
     volatile Duration lastHeldTimeout = Duration.ZERO;
     volatile long stalenessMs;
@@ -83,6 +90,11 @@ final class TestingScheduler implements ResultReader, AutoCloseable {
             @Override
             public void updateMembership(Membership membership) {
                 membershipVersion = membership.version();
+            }
+
+            @Override
+            public void requireVersion(long minVersion) {
+                version.accumulateAndGet(minVersion, Math::max);
             }
 
             @Override
@@ -164,10 +176,25 @@ final class TestingScheduler implements ResultReader, AutoCloseable {
         return tableFilesByNode.values().iterator().next().readChunks(fileId, columnIndexes);
     }
 
+    private void runExecutionHook() {
+        Callable<?> hook = executionHooks.poll();
+        if (hook != null) {
+            try {
+                var _ = hook.call();
+            } catch (Exception e) {
+                throw new IllegalStateException(e);
+            }
+            version.accumulateAndGet((System.currentTimeMillis() + 1) * 1000, Math::max);
+        }
+    }
+
     private QueryScheduler.QueryOutcome executeQuery(QueryScheduler.ScheduledQuery query) {
+        runExecutionHook();
         long snapshotVersion = query.pinnedVersion() != 0
                 ? query.pinnedVersion()
-                : Math.max(query.minVersion(), version.incrementAndGet());
+                : fallbackVersion != 0 && fallbackVersion >= query.minVersion()
+                        ? fallbackVersion
+                        : Math.max(query.minVersion(), version.incrementAndGet());
         IntRanges excludedSites = query.exclusion().isAutomatic()
                 ? unavailableSites.intersect(query.exclusion().sites())
                 : query.exclusion().sites();

@@ -1,6 +1,7 @@
 package dev.carpool.coordinator.access;
 
 import dev.carpool.coordinator.log.QueryLog;
+import dev.carpool.coordinator.log.ViewState;
 import dev.carpool.coordinator.roles.Authorization;
 import dev.carpool.coordinator.roles.Rights;
 import dev.carpool.core.catalog.Catalog;
@@ -38,8 +39,9 @@ public final class Namespaces {
      * What the names in a query mean, and the rights from which that follows.
      *
      * @param authorization null if no role affects the query
+     * @param definitionVersion that of this replica's state
      */
-    public record Resolution(Namespace namespace, @Nullable Authorization authorization) {}
+    public record Resolution(Namespace namespace, @Nullable Authorization authorization, long definitionVersion) {}
 
     public Namespaces(
             Catalog catalog,
@@ -54,17 +56,26 @@ public final class Namespaces {
         this.roles = roles;
     }
 
-    /** Returns the requester's relations in this replica's state. Throws if one of its changes no longer applies. */
+    /** Returns the saved relations in this replica. */
+    public ViewState getLatestState() {
+        return log.getTable().getViews();
+    }
+
+    /** Returns the requester's relations in its snapshot, or else in this replica's state. Throws if one of its changes no longer applies. */
     public RelationSet getRelations(Requester requester) {
-        return new RelationSet(log.getTable().getViews(), requester, catalog, viewTypes, roles);
+        return new RelationSet(getLatestState(), requester, catalog, viewTypes, roles);
     }
 
     /** Returns the requester's privileges, with each visible relation that sql can name. */
     public Resolution resolveNames(Requester requester, String sql) {
-        RelationSet relations = getRelations(requester);
+        ViewState latestState = getLatestState();
+        RelationSet relations = new RelationSet(latestState, requester, catalog, viewTypes, roles);
         Rights rights = relations.getRights();
         RelationAccess access = relations.createAccess();
-        boolean needsNames = !relations.getViews().isEmpty() || !rights.hasUniformSites() || mayReferToUser(sql);
+        boolean needsNames = !relations.getViews().isEmpty()
+                || !latestState.viewsByName().isEmpty()
+                || !rights.hasUniformSites()
+                || mayReferToUser(sql);
         boolean usesSearchPath = false;
         for (RelationName name : needsNames ? RelationNames.findNames(sql) : Set.<RelationName>of()) {
             View view = relations.findRelation(name).orElse(null);
@@ -75,6 +86,10 @@ public final class Namespaces {
             }
         }
         Map<String, View> usedViews = new HashMap<>(access.getUsedViews());
+        usedViews.values().forEach(relations::checkSnapshotReadable);
+        // With such a path, a saved relation can hide a temporary one.
+        boolean ordersTemporary =
+                !usedViews.isEmpty() && requester.searchPath().contains(RelationName.TEMPORARY_SCHEMA);
         boolean refersToUser =
                 refersToUser(sql) || usedViews.values().stream().anyMatch(view -> refersToUser(view.sql()));
         Privileges privileges = access.isUniform() ? rights.getPrivileges() : access.computePrivileges();
@@ -84,20 +99,21 @@ public final class Namespaces {
                         Rights.getSites(privileges),
                         refersToUser ? rights.getRoleName() : null,
                         refersToUser ? requester.user().name() : null);
-        usedViews.replaceAll((_, view) -> (view.isTable()
-                        ? relations.updateTypes(view).withTable(view.getTable().withoutHistory())
-                        : view)
-                .withComments(Map.of()));
+        usedViews.replaceAll(
+                (_, view) -> (view.isTable() ? relations.getVisibleRevision(view) : view).withComments(Map.of()));
         Namespace namespace = new Namespace(
                 privileges,
-                usedViews.values().stream().allMatch(View::isTemporary)
+                usedViews.values().stream().allMatch(View::isTemporary) && !ordersTemporary
                         ? 0
-                        : relations.getState().definitionVersion(),
+                        : latestState.definitionVersion(),
                 usedViews,
                 requester.inlineTables(),
-                usesSearchPath ? relations.getSearchPath() : List.of(),
+                usesSearchPath || ordersTemporary ? relations.getSearchPath() : List.of(),
                 context);
-        return new Resolution(namespace, relations.getRoles().createAuthorization(access.getObjectIdsByRole()));
+        return new Resolution(
+                namespace,
+                relations.getRoles().createAuthorization(access.getObjectIdsByRole()),
+                latestState.definitionVersion());
     }
 
     /** Returns every table, whoever may read it. */

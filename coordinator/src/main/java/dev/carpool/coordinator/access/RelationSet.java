@@ -29,7 +29,11 @@ import java.util.stream.Stream;
 
 /** The views, saved tables and schemas of one requester: those of the query log, its temporary ones, and its changes of both. */
 public final class RelationSet {
+    /** The prefix of a name that no relation has. */
+    private static final String DROPPED_NAME_PREFIX = "pg_dropped.";
+
     private final ViewState state;
+    private final ViewState latestState;
     private final Requester requester;
     private final Catalog catalog;
     private final ViewTypes viewTypes;
@@ -39,8 +43,12 @@ public final class RelationSet {
     private final List<String> droppedDependentNames = new ArrayList<>();
 
     /** Throws the error of the first of the requester's changes that does not apply. */
-    RelationSet(ViewState state, Requester requester, Catalog catalog, ViewTypes viewTypes, RoleService roleService) {
-        this.state = state;
+    RelationSet(
+            ViewState latestState, Requester requester, Catalog catalog, ViewTypes viewTypes, RoleService roleService) {
+        this.latestState = latestState;
+        state = requester.snapshot() == null
+                ? latestState
+                : requester.snapshot().state();
         this.requester = requester;
         this.catalog = catalog;
         this.viewTypes = viewTypes;
@@ -53,6 +61,9 @@ public final class RelationSet {
         }
         views = new TreeMap<>(state.viewsByName());
         views.putAll(requester.temporaryRelations());
+        requester.temporaryRelations().values().stream()
+                .filter(view -> !view.isTable())
+                .forEach(view -> views.put(view.name(), view.withRenamedInputs(this::findInputName)));
         schemas = new TreeMap<>(state.schemasByName());
         requester.viewChanges().forEach(change -> change.applyTo(this));
         roles.finishChanges(requester.roleName());
@@ -62,6 +73,11 @@ public final class RelationSet {
     public Optional<View> findRelation(RelationName name) {
         for (String schemaName : name.getSearchedSchemas(getSearchPath())) {
             Optional<View> view = name.findIn(schemaName, views).filter(this::isKnown);
+            if (view.isPresent()) {
+                checkSnapshotReadable(view.get());
+            } else if (latestState.definitionVersion() != state.definitionVersion()) {
+                name.findIn(schemaName, latestState.viewsByName()).ifPresent(this::checkNotNewer);
+            }
             if (view.isPresent() || isSourceTable(new RelationName(schemaName, name.localName()))) {
                 return view;
             }
@@ -82,7 +98,7 @@ public final class RelationSet {
         return Objects.requireNonNullElseGet(
                 name.schemaName(),
                 () -> getSearchPath().stream()
-                        .filter(schemaName -> schemaName.equals(RelationName.PUBLIC_SCHEMA)
+                        .filter(schemaName -> isOpenSchema(schemaName)
                                 || findSchema(schemaName)
                                         .filter(this::mayCreateIn)
                                         .isPresent())
@@ -107,14 +123,33 @@ public final class RelationSet {
 
     /** Returns a table with its files at the snapshot that the requester reads. */
     public View getVisibleRevision(View table) {
+        RelationSnapshot snapshot = requester.snapshot();
         return updateTypes(table)
-                .withTable(table.getTable()
-                        .findRevision(requester.snapshotVersion() == 0 ? Long.MAX_VALUE : requester.snapshotVersion())
-                        .orElseThrow(() -> fail(
-                                ErrorCode.SNAPSHOT_TOO_OLD,
-                                "table \"%s\" has changed too often since snapshot version %d",
-                                table.name(),
-                                requester.snapshotVersion())));
+                .withTable(snapshot == null ? table.getTable().withoutHistory() : snapshot.getRevision(table));
+    }
+
+    /**
+     * Throws if the snapshot's definition of a relation could give the requester rights that it has since lost, or may differ
+     * from what the transaction's first query has read.
+     */
+    void checkSnapshotReadable(View view) {
+        RelationSnapshot snapshot = requester.snapshot();
+        View committed = snapshot == null || view.isTemporary()
+                ? null
+                : state.findById(view).orElse(null);
+        if (snapshot == null || committed == null) {
+            return;
+        }
+        View latest = latestState.findById(committed).orElse(null);
+        boolean keepsRights = (isOwner(committed.ownerName()) && (latest == null || isOwner(latest.ownerName())))
+                || (latest != null
+                        && latest.ownerName().equals(committed.ownerName())
+                        && latest.sql().equals(committed.sql())
+                        && latest.creationMicros() == committed.creationMicros()
+                        && describeSchema(latestState, latest).equals(describeSchema(state, committed)));
+        if (!keepsRights || snapshot.uncertainNames().contains(committed.name())) {
+            throw CommitConditions.createConflict(view);
+        }
     }
 
     /** Throws unless the requester has a privilege, such as "INSERT", on a table. */
@@ -146,7 +181,7 @@ public final class RelationSet {
                         ? findSchema(userName)
                                 .filter(schema -> schema.ownerName().equals(userName))
                                 .isPresent()
-                        : name.equals(RelationName.PUBLIC_SCHEMA) || schemas.containsKey(name))
+                        : isOpenSchema(name) || schemas.containsKey(name))
                 .map(name -> name.equals("$user") ? userName : name)
                 .toList();
     }
@@ -205,7 +240,7 @@ public final class RelationSet {
         return requester;
     }
 
-    ViewState getState() {
+    public ViewState getState() {
         return state;
     }
 
@@ -255,9 +290,8 @@ public final class RelationSet {
 
     /** Throws unless the requester may put a relation into a schema. */
     public void checkCreatePrivilege(String schemaName) {
-        boolean isOpen =
-                schemaName.equals(RelationName.PUBLIC_SCHEMA) || schemaName.equals(RelationName.TEMPORARY_SCHEMA);
-        if (!isOpen && (ViewChange.isBuiltInSchema(schemaName) || !mayCreateIn(getSchema(schemaName)))) {
+        if (!isOpenSchema(schemaName)
+                && (ViewChange.isBuiltInSchema(schemaName) || !mayCreateIn(getSchema(schemaName)))) {
             throw fail(ErrorCode.INSUFFICIENT_PRIVILEGE, "permission denied for schema %s", schemaName);
         }
     }
@@ -295,12 +329,48 @@ public final class RelationSet {
     }
 
     /** Returns whether a statement can name the relation. An owner can still drop a view that its privileges no longer cover. */
-    private boolean isKnown(View view) {
+    boolean isKnown(View view) {
+        return isKnown(view, createAccess());
+    }
+
+    private boolean isKnown(View view, RelationAccess access) {
         return isOwner(view.ownerName())
-                || createAccess().isReadable(view)
+                || access.isReadable(view)
                 || (view.isTable()
                         && Stream.of(Privilege.INSERT, Privilege.UPDATE, Privilege.DELETE, Privilege.TRUNCATE)
-                                .anyMatch(privilege -> hasTablePrivilege(view, privilege)));
+                                .anyMatch(privilege -> access.hasTablePrivilege(getRights(), view, privilege)));
+    }
+
+    /** Throws for a relation of the latest state that got its name after the snapshot, which has no rows for it. */
+    private void checkNotNewer(View latest) {
+        View older = state.viewsByName().get(latest.name());
+        if ((older == null || !older.id().equals(latest.id()))
+                && isKnown(
+                        latest,
+                        new RelationAccess(
+                                getRights(), latestState.viewsByName(), latestState.schemasByName(), catalog))) {
+            throw CommitConditions.createConflict(latest);
+        }
+    }
+
+    /** The log does not know temporary views, so they follow other sessions' renames here. */
+    private String findInputName(String name, View.Input input) {
+        return !input.isView() || input.matches(views.get(name))
+                ? name
+                : views.values().stream()
+                        .filter(input::matches)
+                        .map(View::name)
+                        .findFirst()
+                        .orElse(DROPPED_NAME_PREFIX + input.id());
+    }
+
+    private static Optional<List<String>> describeSchema(ViewState state, View view) {
+        return Optional.ofNullable(state.schemasByName().get(view.schemaName()))
+                .map(schema -> List.of(schema.id(), schema.ownerName()));
+    }
+
+    private static boolean isOpenSchema(String name) {
+        return name.equals(RelationName.PUBLIC_SCHEMA) || name.equals(RelationName.TEMPORARY_SCHEMA);
     }
 
     private boolean mayCreateIn(Schema schema) {

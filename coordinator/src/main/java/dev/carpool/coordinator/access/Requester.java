@@ -8,13 +8,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The user who sends a statement, with the state of its session.
  *
  * @param viewChanges those of the current transaction
  * @param temporaryRelations those that the session had before the transaction, by {@link View#name}
- * @param snapshotVersion the version that the transaction reads, or 0 for the newest
+ * @param snapshot what the transaction or the statement reads; null for the latest state
  * @param roleName the role of SET ROLE, or else the user's name
  */
 public record Requester(
@@ -22,7 +23,7 @@ public record Requester(
         List<ViewChange> viewChanges,
         Map<String, View> temporaryRelations,
         List<String> searchPath,
-        long snapshotVersion,
+        @Nullable RelationSnapshot snapshot,
         Map<String, InlineTable> inlineTables,
         String roleName) {
     /** The value of search_path unless a session or a user's defaults set it. */
@@ -35,7 +36,7 @@ public record Requester(
                 List.of(),
                 Map.of(),
                 parseSearchPath(user.settings().getOrDefault("search_path", DEFAULT_SEARCH_PATH)),
-                0,
+                null,
                 Map.of(),
                 user.name());
     }
@@ -50,26 +51,25 @@ public record Requester(
     }
 
     public Requester withViewChanges(List<ViewChange> newChanges) {
-        return new Requester(user, newChanges, temporaryRelations, searchPath, snapshotVersion, inlineTables, roleName);
+        return new Requester(user, newChanges, temporaryRelations, searchPath, snapshot, inlineTables, roleName);
     }
 
     /** Returns this requester with one more temporary relation. */
     public Requester withTemporaryRelation(View relation) {
         Map<String, View> relations = new HashMap<>(temporaryRelations);
         relations.put(relation.name(), relation);
-        return new Requester(user, viewChanges, relations, searchPath, snapshotVersion, inlineTables, roleName);
+        return new Requester(user, viewChanges, relations, searchPath, snapshot, inlineTables, roleName);
     }
 
-    public Requester withSnapshotVersion(long newVersion) {
-        return new Requester(user, viewChanges, temporaryRelations, searchPath, newVersion, inlineTables, roleName);
+    public Requester withSnapshot(@Nullable RelationSnapshot newSnapshot) {
+        return new Requester(user, viewChanges, temporaryRelations, searchPath, newSnapshot, inlineTables, roleName);
     }
 
     public Requester withInlineTables(Map<String, InlineTable> newTables) {
-        return new Requester(user, viewChanges, temporaryRelations, searchPath, snapshotVersion, newTables, roleName);
+        return new Requester(user, viewChanges, temporaryRelations, searchPath, snapshot, newTables, roleName);
     }
 
     public Requester withRole(String newRoleName) {
-        return new Requester(
-                user, viewChanges, temporaryRelations, searchPath, snapshotVersion, inlineTables, newRoleName);
+        return new Requester(user, viewChanges, temporaryRelations, searchPath, snapshot, inlineTables, newRoleName);
     }
 }

@@ -260,8 +260,8 @@ public sealed interface ViewChange {
     /**
      * The net change of one table's files in a transaction.
      *
-     * @param table as the transaction saw it at its first change of rows, whose files the added keys were checked against
-     * @param isTruncation whether it removes every file, also those that other transactions add
+     * @param table with the files against which all added keys were checked
+     * @param isTruncation whether it removes every file
      */
     record ChangeRows(View table, boolean isTruncation, Set<TableFile> removedFiles, List<TableFile> addedFiles)
             implements ViewChange {
@@ -273,24 +273,32 @@ public sealed interface ViewChange {
             Set<TableFile> removed = new HashSet<>(later.removedFiles);
             addedFiles.forEach(removed::remove);
             removed.addAll(removedFiles);
-            return new ChangeRows(table, isTruncation, removed, later.applyTo(addedFiles));
+            List<TableFile> checkedFiles = Lists.filter(table.getFiles(), Set.copyOf(later.table.getFiles())::contains);
+            return new ChangeRows(
+                    table.withTable(table.getTable().withUncommittedFiles(checkedFiles)),
+                    isTruncation,
+                    removed,
+                    later.applyTo(addedFiles));
         }
 
         @Override
         public void applyTo(RelationSet relations) {
             View current = relations.getCurrent(table);
-            List<TableFile> oldFiles = relations.getVisibleRevision(current).getFiles();
-            if (!new HashSet<>(oldFiles).containsAll(removedFiles)) {
-                throw fail(
-                        ErrorCode.SERIALIZATION_FAILURE,
-                        "could not serialize access due to a concurrent update of table \"%s\"",
-                        current.name());
+            SavedTable old = relations.getVisibleRevision(current).getTable();
+            if (!new HashSet<>(old.files()).containsAll(removedFiles)) {
+                throw CommitConditions.createConflict(current);
             }
-            List<TableFile> files = applyTo(oldFiles);
+            List<TableFile> files = applyTo(old.files());
             checkRowCount(current, TableFile.countRows(files));
+            // A query in a snapshot needs the version of the committed rows. In any other, the log would replace these
+            // files.
+            long version = isTruncation || relations.getRequester().snapshot() == null ? 0 : old.version();
             relations
                     .getViews()
-                    .put(current.name(), current.withTable(current.getTable().withUncommittedFiles(files)));
+                    .put(
+                            current.name(),
+                            current.withTable(
+                                    new SavedTable(old.notNullIndexes(), old.keyIndexes(), files, version, List.of())));
         }
 
         @Override

@@ -44,9 +44,9 @@ public final class ViewCommitter {
      * The effect of a commit on its session.
      *
      * @param dependentNames the relations that CASCADE has dropped, including those that are hidden from the requester
-     * @param version a snapshot version from which on the changed rows are visible; 0 if there are none
+     *
      */
-    public record Commit(List<String> dependentNames, Map<String, View> temporaryRelations, long version) {}
+    public record Commit(List<String> dependentNames, Map<String, View> temporaryRelations) {}
 
     public ViewCommitter(
             Namespaces namespaces, QueryLog log, CatalogService catalogService, TableFileService fileService) {
@@ -73,10 +73,11 @@ public final class ViewCommitter {
     }
 
     /** Commits all of the requester's changes, or none. Only after TRANSACTION_RESOLUTION_UNKNOWN may they still commit. */
-    public Commit commitChanges(Requester session, StagedFiles files) {
-        Requester requester = session.withSnapshotVersion(0);
+    public Commit commitChanges(
+            Requester session, CommitConditions conditions, CommitConditions.Validation validation, StagedFiles files) {
+        Requester requester = session.withSnapshot(null);
         if (requester.viewChanges().stream().allMatch(ViewChange::isTemporary)) {
-            return createCommit(applyChanges(requester, files), 0);
+            return createCommit(applyChanges(namespaces.getRelations(requester), files));
         }
         // Without a majority this fails before anything has been appended.
         catalogService.synchronizeWithLeader();
@@ -96,16 +97,11 @@ public final class ViewCommitter {
                             "User %s has just been removed or changed",
                             requester.user().name());
                 }
-                RelationSet relations = applyChanges(requester, files);
+                RelationSet relations = namespaces.getRelations(requester);
+                conditions.validate(relations, validation);
                 // The command has no effect if another change preceded it. It is then computed again from that change.
-                if (commitDifference(relations)) {
-                    return createCommit(
-                            relations,
-                            ViewChange.streamRowChanges(requester.viewChanges())
-                                            .findAny()
-                                            .isEmpty()
-                                    ? 0
-                                    : log.getTable().getViews().getTableVersion());
+                if (commitDifference(applyChanges(relations, files))) {
+                    return createCommit(relations);
                 }
             }
         } finally {
@@ -114,8 +110,8 @@ public final class ViewCommitter {
     }
 
     /** Applies the changes to the latest state, checks them against concurrent ones, and merges small files. */
-    private RelationSet applyChanges(Requester requester, StagedFiles files) {
-        RelationSet relations = namespaces.getRelations(requester);
+    private RelationSet applyChanges(RelationSet relations, StagedFiles files) {
+        Requester requester = relations.getRequester();
         ViewChange.streamRowChanges(requester.viewChanges())
                 .forEach(change -> relations.findCurrent(change.table()).ifPresent(table -> {
                     List<TableFile> concurrentFiles = new ArrayList<>(table.getFiles());
@@ -216,10 +212,9 @@ public final class ViewCommitter {
                 .sum();
     }
 
-    private static Commit createCommit(RelationSet relations, long version) {
+    private static Commit createCommit(RelationSet relations) {
         return new Commit(
                 relations.getDroppedDependentNames(),
-                relations.getTemporaryRelations().stream().collect(Collectors.toMap(View::name, view -> view)),
-                version);
+                relations.getTemporaryRelations().stream().collect(Collectors.toMap(View::name, view -> view)));
     }
 }

@@ -1,5 +1,6 @@
 package dev.carpool.coordinator.log;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.carpool.coordinator.roles.RoleState;
@@ -59,8 +60,20 @@ public sealed interface Command {
     /**
      * Sets a query's outcome. It has no effect unless it commits in leaderTerm and under membershipVersion. That fences a
      * deposed leader, and an answer that may cover the wrong sites.
+     *
+     * @param rerunCount the {@link RelationVersions#rerunCount} of the run, which fences a repetition of a rejected outcome
      */
-    record Finish(long queryId, long leaderTerm, long membershipVersion, Outcome outcome) implements Command {}
+    record Finish(
+            long queryId,
+            long leaderTerm,
+            long membershipVersion,
+            Outcome outcome,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) int rerunCount)
+            implements Command {
+        public Finish(long queryId, long leaderTerm, long membershipVersion, Outcome outcome) {
+            this(queryId, leaderTerm, membershipVersion, outcome, 0);
+        }
+    }
 
     /**
      * Replaces the membership if it is at expectedVersion, which is 0 before the first. The new version is at least

@@ -6,7 +6,6 @@ import dev.carpool.coordinator.roles.Authorization;
 import dev.carpool.coordinator.roles.OwnerChanges;
 import dev.carpool.coordinator.roles.RoleState;
 import dev.carpool.coordinator.schedule.ResultHandle;
-import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.config.ChangeId;
@@ -88,7 +87,9 @@ public final class QueryTable {
             }
             case Command.Submit submit -> submitQuery(submit);
             case Command.Finish finish ->
-                finish.leaderTerm() == term && finish.membershipVersion() == getMembershipVersion()
+                finish.leaderTerm() == term
+                                && finish.membershipVersion() == getMembershipVersion()
+                                && isCurrentRun(finish)
                         ? finishQuery(finish.queryId(), finish.outcome())
                         : Optional.empty();
             case Command.Cancel cancel ->
@@ -358,18 +359,39 @@ public final class QueryTable {
                 ? queryIdsByKey.containsKey(new UserKey(submission.userName(), submission.idempotencyKey()))
                 : findQueryId(submission.userName(), submission.idempotencyKey())
                         .isPresent();
-        if (isKeyUsed || !isAuthorized(submission) || !views.permits(submission)) {
+        if (isKeyUsed || !isAuthorized(submission) || !views.permits(submission, this::isSourceTableName)) {
             return Optional.empty();
         }
         nextQueryId = Math.max(nextQueryId, submit.minQueryId());
-        // The submitting replica may have lacked the last changes of rows.
+        return Optional.of(addActive(new Active(nextQueryId++, updateTables(submission))));
+    }
+
+    /** The submitting replica may have lacked the last commits. */
+    private Submission updateTables(Submission submission) {
+        RelationVersions versions = submission.relationVersions();
+        if (versions.isFixed()) {
+            return submission.needsMaxVersion()
+                    ? submission.withMaxVersion(
+                            views.findMaxVersion(versions.stateVersion()).orElse(0))
+                    : submission;
+        }
         Namespace namespace = submission.context().namespace();
         Namespace latest = views.findRevisions(
                         namespace, submission.pinnedVersion() == 0 ? Long.MAX_VALUE : submission.pinnedVersion())
                 .orElse(namespace);
-        return Optional.of(addActive(new Active(
-                nextQueryId++,
-                latest.equals(namespace) ? submission : submission.withTables(latest, submission.pinnedVersion()))));
+        return latest.equals(namespace)
+                ? submission
+                : submission.withTables(latest, submission.pinnedVersion(), versions);
+    }
+
+    private boolean isSourceTableName(String name) {
+        CatalogSnapshot current = catalog;
+        return current == null || current.findDeclaredTable(name).isPresent();
+    }
+
+    private boolean isCurrentRun(Command.Finish finish) {
+        Active query = activeQueries.get(finish.queryId());
+        return query != null && query.submission().relationVersions().rerunCount() == finish.rerunCount();
     }
 
     private void changeUsers(Command.ChangeUsers change) {
@@ -415,6 +437,11 @@ public final class QueryTable {
         long version = takeChangeVersion();
         views = views.apply(change, Math.max(version, SavedTable.BEFORE_CREATION_VERSION + 1))
                 .limitHistories(entryMicros != 0);
+        views.findMaxVersion(previous.version())
+                .ifPresent(maxVersion -> activeQueries.replaceAll(
+                        (queryId, query) -> query.submission().needsMaxVersion()
+                                ? new Active(queryId, query.submission().withMaxVersion(maxVersion))
+                                : query));
         if (views.definitionVersion() != previous.definitionVersion()) {
             redefinitions = redefinitions.addViewChanges(previous, views, version);
             followObjects(previous);
@@ -529,18 +556,21 @@ public final class QueryTable {
                     Math.max(latestAnsweredVersion, succeeded.answer().snapshotVersion());
             long version = succeeded.answer().snapshotVersion();
             Namespace namespace = submission.context().namespace();
-            Namespace expected = views.findRevisions(namespace, version).orElse(null);
-            if (expected == null) {
-                outcome = new Outcome.Failed(
-                        succeeded.completedAtMs(),
-                        ErrorCode.SNAPSHOT_TOO_OLD,
-                        "A saved table has changed too often since snapshot version " + version);
-            } else if (!expected.equals(namespace)) {
-                // A table changed below the snapshot while the query ran. Every later change is above it.
-                addActive(new Active(queryId, submission.withTables(expected, version)));
-                return Optional.empty();
-            } else if (namespace.viewVersion() != 0 && namespace.viewVersion() != views.definitionVersion()) {
-                redefinitions = redefinitions.addAnswer(namespace, views, version);
+            switch (AnswerCheck.checkAnswer(submission, version, views)) {
+                case AnswerCheck.Fail failure ->
+                    outcome = new Outcome.Failed(succeeded.completedAtMs(), failure.code(), failure.message());
+                case AnswerCheck.Rerun rerun -> {
+                    addActive(new Active(queryId, rerun.submission()));
+                    return Optional.empty();
+                }
+                case AnswerCheck.Accept _ -> {
+                    // Entries before version 5 of the log could replace a relation below an answer that had read it.
+                    if (submission.relationVersions().equals(RelationVersions.NONE)
+                            && namespace.viewVersion() != 0
+                            && namespace.viewVersion() != views.definitionVersion()) {
+                        redefinitions = redefinitions.addAnswer(namespace, views, version);
+                    }
+                }
             }
         }
         Finished finished = new Finished(

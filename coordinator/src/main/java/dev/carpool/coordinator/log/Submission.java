@@ -37,10 +37,12 @@ public record Submission(
         long submittedAtMs,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Authorization authorization,
         UserLimits limits,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable QueryLabel label) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable QueryLabel label,
+        RelationVersions relationVersions) {
     private static final int CHARACTERS_PER_SLOT = 8192;
 
     public Submission {
+        relationVersions = Objects.requireNonNullElse(relationVersions, RelationVersions.NONE);
         // Submissions before version 4 of the query log have no limits.
         limits = Objects.requireNonNullElse(limits, UserLimits.DEFAULT);
         // Submissions before version 3 of the query log have no exclusion.
@@ -75,7 +77,8 @@ public record Submission(
                 submittedAtMs,
                 null,
                 UserLimits.DEFAULT,
-                null);
+                null,
+                RelationVersions.NONE);
     }
 
     /** Returns a digest of what a retry must repeat: the fields that decide which answers are right. */
@@ -93,7 +96,7 @@ public record Submission(
     }
 
     /** Returns this submission with other revisions of its saved tables, and the snapshot to which they belong. */
-    Submission withTables(Namespace namespace, long newPinnedVersion) {
+    Submission withTables(Namespace namespace, long newPinnedVersion, RelationVersions newVersions) {
         return new Submission(
                 userName,
                 idempotencyKey,
@@ -108,7 +111,22 @@ public record Submission(
                 submittedAtMs,
                 authorization,
                 limits,
-                label);
+                label,
+                newVersions);
+    }
+
+    /** Returns this submission with the {@link RelationVersions#maxVersion}. */
+    Submission withMaxVersion(long maxVersion) {
+        return withTables(context.namespace(), pinnedVersion, relationVersions.withMaxVersion(maxVersion));
+    }
+
+    /** Returns whether the next commit of saved relations would give this submission its {@link RelationVersions#maxVersion}. */
+    boolean needsMaxVersion() {
+        return relationVersions.definitionVersion() != 0
+                && relationVersions.maxVersion() == 0
+                && (relationVersions.isFixed()
+                        ? pinnedVersion == 0
+                        : context.namespace().viewVersion() != 0);
     }
 
     /** Returns this submission with its user's limits, which may shorten its timeout. */
@@ -127,7 +145,8 @@ public record Submission(
                 submittedAtMs,
                 authorization,
                 newLimits,
-                label);
+                label,
+                relationVersions);
     }
 
     public Share getShare() {

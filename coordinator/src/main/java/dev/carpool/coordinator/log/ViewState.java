@@ -15,8 +15,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
@@ -27,14 +29,16 @@ import java.util.stream.Stream;
  * @param version counts every change
  * @param definitionVersion the version of the last change of anything but rows
  * @param recentNonces those of the last changes, newest first
+ * @param recentCommitVersions the first snapshot version with each of the last changes, newest first; 0 for a change of owners
  */
 public record ViewState(
         long version,
         Map<String, View> viewsByName,
         Map<String, Schema> schemasByName,
         long definitionVersion,
-        List<Long> recentNonces) {
-    static final ViewState INITIAL = new ViewState(1, Map.of(), Map.of(), 1, List.of());
+        List<Long> recentNonces,
+        List<Long> recentCommitVersions) {
+    static final ViewState INITIAL = new ViewState(1, Map.of(), Map.of(), 1, List.of(), List.of());
     private static final int MAX_NONCE_COUNT = 1024;
 
     /** Bounds the memory that the past revisions of all tables take, to about 10 MB. */
@@ -48,12 +52,38 @@ public record ViewState(
         schemasByName = Objects.requireNonNullElse(schemasByName, Map.of());
         definitionVersion = definitionVersion == 0 ? version : definitionVersion;
         recentNonces = Objects.requireNonNullElse(recentNonces, List.of());
+        recentCommitVersions = Objects.requireNonNullElse(recentCommitVersions, List.of());
     }
 
-    /** Returns whether a submission was compiled against the current definitions, or reads none. */
-    public boolean permits(Submission submission) {
+    /** Returns whether the names in a submission mean what they did when it was compiled. */
+    boolean permits(Submission submission, Predicate<String> isSourceTableName) {
         long usedVersion = submission.context().namespace().viewVersion();
-        return usedVersion == 0 || usedVersion == definitionVersion;
+        if (usedVersion != 0) {
+            return usedVersion == definitionVersion;
+        }
+        // The query reads no saved relation, but one may since have hidden a site or reference table.
+        long resolvedVersion = submission.relationVersions().definitionVersion();
+        return resolvedVersion == 0
+                || resolvedVersion == definitionVersion
+                || viewsByName.values().stream().map(View::getLocalName).noneMatch(isSourceTableName);
+    }
+
+    /** Returns whether the name of a relation is now free, or has another definition. */
+    public boolean lacksDefinition(View view) {
+        View current = viewsByName.get(view.name());
+        return current == null || !current.hasSameDefinition(view);
+    }
+
+    /** Returns the last snapshot version that an earlier state is known to be right for; nothing if no commit has followed it. */
+    OptionalLong findMaxVersion(long stateVersion) {
+        if (version - stateVersion > recentCommitVersions.size()) {
+            return OptionalLong.of(SavedTable.BEFORE_CREATION_VERSION);
+        }
+        return recentCommitVersions.stream()
+                .limit(version - stateVersion)
+                .filter(commitVersion -> commitVersion != 0)
+                .mapToLong(commitVersion -> commitVersion - 1)
+                .min();
     }
 
     /** Returns the first snapshot version that has the rows of every table. */
@@ -93,9 +123,15 @@ public record ViewState(
         return Optional.of(namespace.withViews(namespace.viewVersion(), views));
     }
 
-    /** Returns whether a namespace has a committed table with rows that were replaced since. */
+    /** Returns whether a namespace has a committed table that was changed or dropped since. */
     public boolean hasReplacedRows(Namespace namespace) {
-        return !findRevisions(namespace, Long.MAX_VALUE).equals(Optional.of(namespace));
+        return namespace.views().values().stream()
+                .anyMatch(view -> view.isTable()
+                        && view.getTable().version() != 0
+                        && findById(view)
+                                .filter(current -> current.getTable().version()
+                                        == view.getTable().version())
+                                .isEmpty());
     }
 
     /** Returns the replaced files that snapshots from minVersion on have: for each owner the newest, up to its maxBytes. */
@@ -137,7 +173,9 @@ public record ViewState(
         Map<String, Schema> schemas = new TreeMap<>(schemasByName);
         schemas.replaceAll((_, schema) ->
                 remainingNames.contains(schema.ownerName()) ? schema : schema.withOwnerName(newOwnerName));
-        return views.equals(viewsByName) && schemas.equals(schemasByName) ? this : createNext(views, schemas, true, 0);
+        return views.equals(viewsByName) && schemas.equals(schemasByName)
+                ? this
+                : createNext(views, schemas, true, 0, 0);
     }
 
     /** Changed rows belong to the snapshots from commitVersion on. */
@@ -162,7 +200,11 @@ public record ViewState(
                             : view);
         }
         return createNext(
-                views, Objects.requireNonNullElse(change.schemas(), schemasByName), !changesOnlyRows, change.nonce());
+                views,
+                Objects.requireNonNullElse(change.schemas(), schemasByName),
+                !changesOnlyRows,
+                change.nonce(),
+                commitVersion);
     }
 
     /** Past the limit, the table with the most revisions loses the oldest tenth, so that its writer takes none from other tables. */
@@ -178,24 +220,34 @@ public record ViewState(
         Map<String, View> views = new TreeMap<>(viewsByName);
         tables.forEach(table ->
                 views.put(table.name(), table.withTable(table.getTable().limitHistory(maxSize))));
-        return new ViewState(version, views, schemasByName, definitionVersion, recentNonces);
+        return new ViewState(version, views, schemasByName, definitionVersion, recentNonces, recentCommitVersions);
     }
 
-    private Optional<View> findById(View view) {
+    /** Returns a relation under its present name. */
+    public Optional<View> findById(View view) {
         return Stream.concat(Stream.ofNullable(viewsByName.get(view.name())), viewsByName.values().stream())
                 .filter(other -> other.id().equals(view.id()))
                 .findFirst();
     }
 
     private ViewState createNext(
-            Map<String, View> views, Map<String, Schema> schemas, boolean changesDefinitions, long nonce) {
+            Map<String, View> views,
+            Map<String, Schema> schemas,
+            boolean changesDefinitions,
+            long nonce,
+            long commitVersion) {
         return new ViewState(
                 version + 1,
                 views,
                 schemas,
                 changesDefinitions ? version + 1 : definitionVersion,
-                Stream.concat(Stream.of(nonce), recentNonces.stream())
-                        .limit(MAX_NONCE_COUNT)
-                        .toList());
+                addRecent(nonce, recentNonces),
+                addRecent(commitVersion, recentCommitVersions));
+    }
+
+    private static List<Long> addRecent(long value, List<Long> values) {
+        return Stream.concat(Stream.of(value), values.stream())
+                .limit(MAX_NONCE_COUNT)
+                .toList();
     }
 }

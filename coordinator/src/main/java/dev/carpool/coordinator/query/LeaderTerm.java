@@ -167,7 +167,12 @@ final class LeaderTerm implements AutoCloseable {
     }
 
     private Command.Finish createFinish(QueryRecord.Active query, long validMembershipVersion, Outcome outcome) {
-        return new Command.Finish(query.queryId(), term, validMembershipVersion, outcome);
+        return new Command.Finish(
+                query.queryId(),
+                term,
+                validMembershipVersion,
+                outcome,
+                query.submission().relationVersions().rerunCount());
     }
 
     private CompletableFuture<Command.Finish> executeQuery(
@@ -196,6 +201,9 @@ final class LeaderTerm implements AutoCloseable {
                 && (!compiled.fragments().isEmpty()
                         || !compiled.referenceColumns().isEmpty()
                         || compiled.residualSql().contains(CompiledQuery.SNAPSHOT_VERSION_TOKEN));
+        if (submission.relationVersions().preferredVersion() != 0) {
+            scheduler.requireVersion(submission.relationVersions().preferredVersion());
+        }
         CompletableFuture<QueryScheduler.Completion> execution = scheduler.execute(new ScheduledQuery(
                 query.queryId(),
                 submission.userName(),

@@ -166,7 +166,12 @@ public final class QueryService implements AutoCloseable {
      * any other error it does not.
      */
     public long submitQuery(Requester requester, QueryRequest request) {
-        return submitter.submitQuery(requester, request);
+        return submitQuery(requester, request, SessionRead.NONE);
+    }
+
+    /** Submits a query of a session. */
+    public long submitQuery(Requester requester, QueryRequest request, SessionRead read) {
+        return submitter.submitQuery(requester, request, read);
     }
 
     /**

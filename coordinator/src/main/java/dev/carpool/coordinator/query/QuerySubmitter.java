@@ -1,9 +1,11 @@
 package dev.carpool.coordinator.query;
 
 import dev.carpool.coordinator.access.Namespaces;
+import dev.carpool.coordinator.access.RelationSnapshot;
 import dev.carpool.coordinator.access.Requester;
 import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.log.QueryLog;
+import dev.carpool.coordinator.log.RelationVersions;
 import dev.carpool.coordinator.log.Submission;
 import dev.carpool.coordinator.membership.CatalogService;
 import dev.carpool.coordinator.roles.ResultScope;
@@ -67,13 +69,13 @@ final class QuerySubmitter {
         historyRetention = settings.get(SiteSettings.SITE_HISTORY_RETENTION);
     }
 
-    long submitQuery(Requester requester, QueryRequest request) {
+    long submitQuery(Requester requester, QueryRequest request, SessionRead read) {
         QueryService.checkQueryPrivilege(requester.user());
         String key = request.idempotencyKey();
         if (key == null) {
             String generatedKey = UUID.randomUUID().toString();
             try {
-                return admitQuery(requester, request, generatedKey);
+                return admitQuery(requester, request, read, generatedKey);
             } catch (CarpoolException e) {
                 if (e.getCode() == ErrorCode.CANNOT_CONNECT_NOW) {
                     // The submission may still commit, and its client will never learn the id.
@@ -136,7 +138,9 @@ final class QuerySubmitter {
             catalog.synchronizeWithLeader();
         }
         try {
-            return log.getTable().findQueryId(user.name(), key).orElseGet(() -> admitQuery(requester, request, key));
+            return log.getTable()
+                    .findQueryId(user.name(), key)
+                    .orElseGet(() -> admitQuery(requester, request, SessionRead.NONE, key));
         } catch (CarpoolException e) {
             if (e.getCode() == ErrorCode.CANNOT_CONNECT_NOW) {
                 throw e;
@@ -147,15 +151,24 @@ final class QuerySubmitter {
         }
     }
 
-    private long admitQuery(Requester requester, QueryRequest request, String key) {
+    private long admitQuery(Requester requester, QueryRequest request, SessionRead read, String key) {
         if (request.isPast()) {
             checkPastVersion(request.pinnedVersion());
         }
-        return namespaceCompiler.callInNamespace(
-                requester, request.sql(), resolution -> commitQuery(requester.user(), request, resolution, key));
+        return namespaceCompiler.callInNamespace(requester, request.sql(), resolution -> {
+            RelationSnapshot snapshot = requester.snapshot();
+            RelationVersions versions = RelationVersions.create(
+                    resolution.definitionVersion(),
+                    read.preferredVersion(),
+                    snapshot == null ? null : snapshot.state());
+            long queryId = commitQuery(requester.user(), request, resolution, versions, key);
+            read.namespaceListener().accept(resolution.namespace());
+            return queryId;
+        });
     }
 
-    private long commitQuery(User user, QueryRequest request, Namespaces.Resolution resolution, String key) {
+    private long commitQuery(
+            User user, QueryRequest request, Namespaces.Resolution resolution, RelationVersions versions, String key) {
         long latestVersion =
                 ChronoUnit.MICROS.between(Instant.EPOCH, clock.instant()) + TimeUnit.MICROSECONDS.convert(maxClockSkew);
         if (request.minVersion() > latestVersion) {
@@ -179,7 +192,8 @@ final class QuerySubmitter {
                         clock.millis(),
                         resolution.authorization(),
                         UserLimits.DEFAULT,
-                        request.label())
+                        request.label(),
+                        versions)
                 .withLimits(UserLimits.parse(user.settings()));
         admission.reserveSlots(submission);
         try {
@@ -217,7 +231,8 @@ final class QuerySubmitter {
                     ErrorCode.INSUFFICIENT_PRIVILEGE,
                     "User %s has just been removed or changed".formatted(submission.userName()));
         }
-        return log.getTable().getViews().permits(submission)
+        return log.getTable().getViews().definitionVersion()
+                        == submission.relationVersions().definitionVersion()
                 ? new CarpoolException(
                         ErrorCode.CANNOT_CONNECT_NOW, "The query with this idempotency_key has just expired")
                 : new CarpoolException(ErrorCode.SERIALIZATION_FAILURE, "A view has just changed");

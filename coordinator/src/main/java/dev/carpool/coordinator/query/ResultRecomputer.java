@@ -4,6 +4,7 @@ import dev.carpool.coordinator.audit.SubmissionArchive;
 import dev.carpool.coordinator.log.Outcome;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.log.QueryRecord;
+import dev.carpool.coordinator.log.RelationVersions;
 import dev.carpool.coordinator.log.Submission;
 import dev.carpool.coordinator.roles.Authorization;
 import dev.carpool.coordinator.roles.ResultScope;
@@ -110,6 +111,7 @@ final class ResultRecomputer {
                 clock.millis(),
                 createAuthorization(original),
                 original.limits(),
-                original.label());
+                original.label(),
+                RelationVersions.FIXED);
     }
 }

@@ -38,6 +38,9 @@ public interface QueryScheduler extends AutoCloseable {
         return OptionalLong.empty();
     }
 
+    /** Makes later queries read at least this version, unless an unavailable site holds them below it. */
+    default void requireVersion(long minVersion) {}
+
     /** Announces the queries of an earlier term. They have waited already, and their transfers may be running. */
     default void expectRecoveredQueries() {}
 

@@ -168,6 +168,11 @@ final class WindowScheduler implements QueryScheduler {
     }
 
     @Override
+    public void requireVersion(long minVersion) {
+        loop.execute(() -> versions.requireVersion(minVersion));
+    }
+
+    @Override
     public void expectRecoveredQueries() {
         loop.execute(batcher::shortenNextWindow);
     }

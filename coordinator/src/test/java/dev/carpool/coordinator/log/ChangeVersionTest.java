@@ -96,7 +96,8 @@ class ChangeVersionTest {
         View busy = createTable("busy", ViewState.MAX_REVISION_COUNT);
         View quiet = createTable("quiet", 100);
 
-        Map<String, View> limited = new ViewState(1, Map.of("busy", busy, "quiet", quiet), Map.of(), 1, List.of())
+        Map<String, View> limited = new ViewState(
+                        1, Map.of("busy", busy, "quiet", quiet), Map.of(), 1, List.of(), List.of())
                 .limitHistories(true)
                 .viewsByName();
 

@@ -41,11 +41,14 @@ public record RelationName(@Nullable String schemaName, String localName) {
         return schemaName.equals(PUBLIC_SCHEMA) ? localName : schemaName + "." + localName;
     }
 
-    /** Returns the schemas in which to look for this name, in order. Schema public is searched last unless searchPath has it. */
+    /** Returns the schemas in which to look for this name, in order. Unless searchPath has them, pg_temp is searched first and public last. */
     public List<String> getSearchedSchemas(List<String> searchPath) {
         return schemaName != null
                 ? List.of(schemaName)
-                : Stream.of(List.of(TEMPORARY_SCHEMA), searchPath, List.of(PUBLIC_SCHEMA))
+                : Stream.of(
+                                searchPath.contains(TEMPORARY_SCHEMA) ? List.<String>of() : List.of(TEMPORARY_SCHEMA),
+                                searchPath,
+                                List.of(PUBLIC_SCHEMA))
                         .flatMap(List::stream)
                         .toList();
     }

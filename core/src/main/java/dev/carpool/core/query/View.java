@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -182,11 +183,25 @@ public record View(
 
     /** Returns this view after the input {@code oldName} has been renamed. Its query's text stays as it is. */
     public View withRenamedInput(String oldName, String newName) {
-        Map<String, Input> newInputs = new TreeMap<>(inputs);
-        Input input = Objects.requireNonNull(newInputs.remove(oldName), oldName);
-        newInputs.put(
-                newName,
-                new Input(true, input.columnNames, input.usedColumnNames, input.id, getWrittenNames(oldName, input)));
+        return withRenamedInputs((name, _) -> name.equals(oldName) ? newName : name);
+    }
+
+    /** Renames all inputs at once, so that two can exchange their names. */
+    public View withRenamedInputs(BiFunction<String, Input, String> getNewName) {
+        Map<String, Input> newInputs = new TreeMap<>();
+        inputs.forEach((name, input) -> {
+            String newName = getNewName.apply(name, input);
+            newInputs.put(
+                    newName,
+                    newName.equals(name)
+                            ? input
+                            : new Input(
+                                    true,
+                                    input.columnNames,
+                                    input.usedColumnNames,
+                                    input.id,
+                                    getWrittenNames(name, input)));
+        });
         return new View(
                 name, ownerName, sql, columns, newInputs, timeZone, creationMicros, id, schemaName, table, comments);
     }
@@ -200,6 +215,15 @@ public record View(
                 .findFirst()
                 .orElseThrow()
                 .getKey();
+    }
+
+    /** Returns whether a query reads the same from both, apart from the rows of a table. */
+    public boolean hasSameDefinition(View other) {
+        return id.equals(other.id)
+                && sql.equals(other.sql)
+                && creationMicros == other.creationMicros
+                && inputs.equals(other.inputs)
+                && getColumnNames().equals(other.getColumnNames());
     }
 
     public List<String> getColumnNames() {

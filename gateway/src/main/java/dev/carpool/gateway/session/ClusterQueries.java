@@ -8,6 +8,7 @@ import dev.carpool.coordinator.query.PageCache;
 import dev.carpool.coordinator.query.PageReservation;
 import dev.carpool.coordinator.query.QueryRequest;
 import dev.carpool.coordinator.query.QueryService;
+import dev.carpool.coordinator.query.SessionRead;
 import dev.carpool.coordinator.schedule.QueryScheduler.QueryOutcome;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
@@ -30,6 +31,7 @@ import dev.carpool.protocol.ResultPage;
 import dev.carpool.sql.QueryDescription;
 import dev.carpool.sql.value.Types;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
@@ -129,20 +131,28 @@ final class ClusterQueries {
     }
 
     private Requester getRequester() {
-        return extraRelation == null
-                ? transaction.getRequester()
-                : transaction.getRequester().withTemporaryRelation(extraRelation);
+        Requester requester = transaction.getRelations().getRequester();
+        if (snapshotPolicy.getAsOfVersion() != 0) {
+            requester = requester.withSnapshot(null);
+        }
+        return extraRelation == null ? requester : requester.withTemporaryRelation(extraRelation);
     }
 
     private Result runQuery(String sql, List<Argument> arguments, boolean isSaved) {
         Supplier<QueryDescription> description =
                 () -> service.describeQuery(getRequester(), sql, createContext(arguments));
-        return runQuery(sql, arguments, snapshotPolicy.chooseExclusion(isSaved, description), description);
+        Supplier<Result> query =
+                () -> runQuery(sql, arguments, snapshotPolicy.chooseExclusion(isSaved, description), description);
+        return snapshotPolicy.getAsOfVersion() != 0
+                ? query.get()
+                : transaction.getRelations().callQuery(query);
     }
 
     private Result runQuery(
             String sql, List<Argument> arguments, SiteExclusion exclusion, Supplier<QueryDescription> description) {
         long asOfVersion = snapshotPolicy.getAsOfVersion();
+        long pinnedVersion = asOfVersion == 0 ? transaction.getPinnedVersion() : asOfVersion;
+        List<View> readRelations = new ArrayList<>();
         long queryId = service.submitQuery(
                 getRequester(),
                 new QueryRequest(
@@ -150,13 +160,14 @@ final class ClusterQueries {
                         createContext(arguments),
                         null,
                         settings.getTimeoutMs(),
-                        Math.max(
-                                Long.parseLong(settings.getValue("carpool.min_version")),
-                                asOfVersion == 0 ? transaction.getMinVersion() : 0),
-                        asOfVersion == 0 ? transaction.getPinnedVersion() : asOfVersion,
+                        Long.parseLong(settings.getValue("carpool.min_version")),
+                        pinnedVersion,
                         asOfVersion != 0,
                         exclusion,
-                        label));
+                        label),
+                new SessionRead(
+                        pinnedVersion == 0 ? transaction.getRelations().getPreferredVersion() : 0,
+                        namespace -> readRelations.addAll(namespace.views().values())));
         QueryRecord.Finished finished = awaitFinished(queryId);
         return switch (finished.outcome()) {
             case Outcome.Failed failure -> throw new CarpoolException(failure.code(), failure.message());
@@ -164,7 +175,15 @@ final class ClusterQueries {
             case Outcome.Succeeded success
             when snapshotPolicy.hidesExcludedSites(success.answer(), description) ->
                 runQuery(sql, arguments, snapshotPolicy.chooseNoExclusion(), description);
-            case Outcome.Succeeded success -> createResult(finished, success, description);
+            case Outcome.Succeeded success -> {
+                Result result = createResult(finished, success, description);
+                if (asOfVersion == 0) {
+                    transaction
+                            .getRelations()
+                            .recordReads(readRelations, success.answer().snapshotVersion());
+                }
+                yield result;
+            }
         };
     }
 

@@ -2,8 +2,10 @@ package dev.carpool.gateway.session;
 
 import static dev.carpool.sql.value.SqlErrors.fail;
 
+import dev.carpool.coordinator.access.CommitConditions;
 import dev.carpool.coordinator.access.Namespaces;
 import dev.carpool.coordinator.access.RelationSet;
+import dev.carpool.coordinator.access.RelationSnapshot;
 import dev.carpool.coordinator.access.Requester;
 import dev.carpool.coordinator.access.ViewChange;
 import dev.carpool.coordinator.access.ViewCommitter;
@@ -18,14 +20,18 @@ import dev.carpool.core.query.TableFile;
 import dev.carpool.core.query.View;
 import dev.carpool.gateway.session.SessionStatement.CommitAction;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A session's temporary relations, the changes of its current transaction, and the files of both. */
 final class SessionRelations implements AutoCloseable {
@@ -45,11 +51,16 @@ final class SessionRelations implements AutoCloseable {
     private final Set<TableFile> savepointFiles = new HashSet<>();
     private Map<String, View> temporaryRelations = Map.of();
     private List<ViewChange> changes = List.of();
-    private long snapshotVersion;
-    private long writtenVersion;
+    private CommitConditions conditions = CommitConditions.NONE;
+
+    /** That of a repeatable-read transaction, or else of the running statement if it needs one. */
+    private @Nullable RelationSnapshot snapshot;
+
+    /** The state before a query that is the first statement of a repeatable-read transaction. */
+    private @Nullable RelationSnapshot firstQueryStart;
 
     /** What a savepoint restores. */
-    record State(List<ViewChange> changes) {}
+    record State(List<ViewChange> changes, CommitConditions conditions) {}
 
     SessionRelations(User user, QueryService service, SessionSettings settings, StatementAudit audit) {
         this.user = user;
@@ -67,7 +78,7 @@ final class SessionRelations implements AutoCloseable {
                 changes,
                 temporaryRelations,
                 Requester.parseSearchPath(settings.getValue("search_path")),
-                snapshotVersion,
+                snapshot,
                 Map.of(),
                 settings.getRoleName());
     }
@@ -94,23 +105,76 @@ final class SessionRelations implements AutoCloseable {
         return files;
     }
 
-    /** Returns a snapshot version that has every row which this session has committed, or on which its changes build. */
-    long getWrittenVersion() {
-        return writtenVersion;
+    boolean isRepeatableRead() {
+        return !settings.getValue("transaction_isolation").startsWith("read ");
     }
 
-    /** Makes the current transaction read the tables at one version. */
+    /** Returns whether a statement has relied on the isolation level. */
+    boolean hasStarted() {
+        return snapshot != null || !changes.isEmpty();
+    }
+
+    /** Fixes the snapshot of a repeatable-read transaction before a write. The first query then keeps to it. */
+    void startWrite() {
+        if (snapshot == null && isRepeatableRead()) {
+            snapshot = takeSnapshot();
+        }
+    }
+
+    /** Runs an action that resolves all of its names and rows in one snapshot. */
+    <T> T callInSnapshot(Supplier<T> action) {
+        if (snapshot != null) {
+            return action.get();
+        }
+        snapshot = takeSnapshot();
+        try {
+            return action.get();
+        } finally {
+            snapshot = null;
+        }
+    }
+
+    /** Runs a query. The log can move it to newer rows, except where the transaction's changes build on committed ones. */
+    <T> T callQuery(Supplier<T> query) {
+        if (snapshot == null && isRepeatableRead()) {
+            firstQueryStart = takeSnapshot();
+        }
+        return snapshot == null
+                        && ViewChange.streamRowChanges(changes).anyMatch(rows -> conditions.hasWrite(rows.table()))
+                ? callInSnapshot(query)
+                : query.get();
+    }
+
+    /** Returns the version that the first query of a repeatable-read transaction needs for every acknowledged row; otherwise 0. */
+    long getPreferredVersion() {
+        RelationSnapshot start = snapshot != null ? snapshot : firstQueryStart;
+        return start != null && isRepeatableRead() ? start.acknowledgedVersion() : 0;
+    }
+
+    /** Makes a repeatable-read transaction read the tables at the version of its first answer. */
     void setSnapshotVersion(long version) {
-        snapshotVersion = version;
+        snapshot = snapshot != null
+                ? snapshot.withVersion(version)
+                : Objects.requireNonNull(firstQueryStart).advanceTo(namespaces.getLatestState(), version);
+        firstQueryStart = null;
+    }
+
+    /** Records the relations that a statement has read at a snapshot version. */
+    void recordReads(Collection<View> relations, long version) {
+        if (!relations.isEmpty()) {
+            conditions = conditions.addReads(
+                    snapshot != null ? snapshot.state() : namespaces.getLatestState(), relations, version);
+        }
     }
 
     State getState() {
         streamChangedFiles().forEach(savepointFiles::add);
-        return new State(changes);
+        return new State(changes, conditions);
     }
 
     void restoreState(State state) {
         changes = state.changes();
+        conditions = conditions.rollBackTo(state.conditions());
     }
 
     /** Throws unless the transaction may change a relation. */
@@ -122,6 +186,9 @@ final class SessionRelations implements AutoCloseable {
 
     void addChange(ViewChange change, String command) {
         checkWritable(change.isTemporary(), command);
+        if (!(change instanceof ViewChange.Discard)) {
+            startWrite();
+        }
         List<ViewChange> newChanges = new ArrayList<>(changes);
         String previousRoleName = changes.reversed().stream()
                 .flatMap(earlier ->
@@ -132,7 +199,7 @@ final class SessionRelations implements AutoCloseable {
             newChanges.add(new ViewChange.SetRole(settings.getRoleName()));
         }
         newChanges.add(change);
-        setChanges(newChanges);
+        setChanges(newChanges, change);
     }
 
     /** Returns whether the transaction has changed the rows of a table. */
@@ -152,8 +219,7 @@ final class SessionRelations implements AutoCloseable {
                 merged.isTruncation(),
                 merged.removedFiles(),
                 files.mergeLastFiles(merged.addedFiles())));
-        setChanges(newChanges);
-        writtenVersion = Math.max(writtenVersion, change.table().getTable().version());
+        setChanges(newChanges, change);
         releaseUnusedFiles();
     }
 
@@ -170,8 +236,8 @@ final class SessionRelations implements AutoCloseable {
         }
     }
 
-    /** If it throws, the caller must roll back. */
-    void commit() {
+    /** If it throws, the caller must roll back. isOpaque is true if the transaction is implicit and has run no query. */
+    void commit(boolean isOpaque) {
         if (!changes.isEmpty()) {
             for (View table :
                     commitActions.isEmpty() ? List.<View>of() : getRelations().getTemporaryRelations()) {
@@ -182,10 +248,11 @@ final class SessionRelations implements AutoCloseable {
                     addRowChange(new ViewChange.ChangeRows(table, true, Set.of(), List.of()));
                 }
             }
-            ViewCommitter.Commit commit = committer.commitChanges(getRequester(), files);
+            ViewCommitter.Commit commit =
+                    committer.commitChanges(getRequester(), conditions, chooseValidation(isOpaque), files);
             audit.recordViewChanges(changes, commit.dependentNames());
             temporaryRelations = commit.temporaryRelations();
-            writtenVersion = Math.max(writtenVersion, commit.version());
+
             commitActions
                     .keySet()
                     .retainAll(
@@ -197,7 +264,9 @@ final class SessionRelations implements AutoCloseable {
     /** Forgets the current transaction. */
     void rollBack() {
         changes = List.of();
-        snapshotVersion = 0;
+        conditions = CommitConditions.NONE;
+        snapshot = null;
+        firstQueryStart = null;
         savepointFiles.clear();
         releaseUnusedFiles();
     }
@@ -215,14 +284,40 @@ final class SessionRelations implements AutoCloseable {
         var _ = directory.getRights(user.name(), roleName);
     }
 
-    private void setChanges(List<ViewChange> newChanges) {
+    private RelationSnapshot takeSnapshot() {
+        service.synchronizeWithLeader();
+        return RelationSnapshot.of(namespaces.getLatestState());
+    }
+
+    private CommitConditions.Validation chooseValidation(boolean isOpaque) {
+        if (settings.getValue("transaction_isolation").equals("serializable")
+                && !conditions.reads().isEmpty()) {
+            return CommitConditions.Validation.READS;
+        }
+        return isOpaque
+                        && conditions.reads().isEmpty()
+                        && streamChangedFiles().findAny().isEmpty()
+                ? CommitConditions.Validation.NAMES
+                : CommitConditions.Validation.REPLACEMENTS;
+    }
+
+    /** newChanges has the effect of the current ones, followed by {@code change}. */
+    private void setChanges(List<ViewChange> newChanges, ViewChange change) {
         if (newChanges.size() > MAX_CHANGE_COUNT) {
             throw fail(
                     ErrorCode.PROGRAM_LIMIT_EXCEEDED,
                     "a transaction can change views, tables and roles at most %d times",
                     MAX_CHANGE_COUNT);
         }
-        var _ = namespaces.getRelations(getRequester().withViewChanges(newChanges));
+        Requester requester = getRequester()
+                .withSnapshot(snapshot != null ? snapshot : RelationSnapshot.of(namespaces.getLatestState()));
+        RelationSet after = namespaces.getRelations(requester.withViewChanges(newChanges));
+        if (!change.isTemporary()) {
+            conditions = conditions.addChange(
+                    change,
+                    change instanceof ViewChange.ChangeRows ? after : namespaces.getRelations(requester),
+                    after);
+        }
         changes = newChanges;
     }
 

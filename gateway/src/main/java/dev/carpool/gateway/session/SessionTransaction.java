@@ -1,6 +1,5 @@
 package dev.carpool.gateway.session;
 
-import dev.carpool.coordinator.access.Requester;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
@@ -42,18 +41,19 @@ final class SessionTransaction {
         status = Session.TransactionStatus.FAILED;
     }
 
-    Requester getRequester() {
-        return relations.getRequester();
+    SessionRelations getRelations() {
+        return relations;
     }
 
     /** A commit can fail. The block has then ended, and the caller must roll back. */
     void endTransaction(boolean isCommit) {
+        boolean isOpaque = status == Session.TransactionStatus.IDLE && firstSnapshotVersion == 0;
         savepoints.clear();
         status = Session.TransactionStatus.IDLE;
         firstSnapshotVersion = 0;
         startMicros = 0;
         if (isCommit) {
-            relations.commit();
+            relations.commit(isOpaque);
         } else {
             relations.rollBack();
             closePortalsAfter(startPortalSequence);
@@ -71,16 +71,7 @@ final class SessionTransaction {
 
     /** Returns the version that the next query must read, or 0 for the newest. */
     long getPinnedVersion() {
-        return settings.getValue("transaction_isolation").startsWith("read ") ? 0 : firstSnapshotVersion;
-    }
-
-    /** Returns a lower bound of the snapshot that the next query would fix, so that the transaction reads the session's own writes. */
-    long getMinVersion() {
-        return relations.getWrittenVersion() == 0
-                        || firstSnapshotVersion != 0
-                        || settings.getValue("transaction_isolation").startsWith("read ")
-                ? 0
-                : relations.getWrittenVersion();
+        return relations.isRepeatableRead() ? firstSnapshotVersion : 0;
     }
 
     /** Returns the sites that the snapshot of {@link #getPinnedVersion} leaves out. */
@@ -92,12 +83,15 @@ final class SessionTransaction {
         if (firstSnapshotVersion == 0) {
             firstSnapshotVersion = version;
             firstExcludedSites = excludedSites;
-            relations.setSnapshotVersion(getPinnedVersion());
+            if (relations.isRepeatableRead()) {
+                relations.setSnapshotVersion(version);
+            }
         }
     }
 
     void checkIsolationLevelChange(String level) {
-        if (firstSnapshotVersion != 0 && !level.equalsIgnoreCase(settings.getValue("transaction_isolation"))) {
+        if ((firstSnapshotVersion != 0 || relations.hasStarted())
+                && !level.equalsIgnoreCase(settings.getValue("transaction_isolation"))) {
             throw new CarpoolException(
                     ErrorCode.ACTIVE_SQL_TRANSACTION,
                     "SET TRANSACTION ISOLATION LEVEL must be called before any query");

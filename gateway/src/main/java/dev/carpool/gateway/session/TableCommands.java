@@ -79,6 +79,9 @@ final class TableCommands {
     }
 
     Result executeStatement(TableStatement statement, List<Argument> arguments) {
+        if (!(statement instanceof DiscardTables)) {
+            relations.startWrite();
+        }
         return switch (statement) {
             case CreateTable create -> createTable(create, arguments);
             case Insert insert -> insertRows(getTable(insert.tableName(), "INSERT"), insert, arguments);
@@ -88,7 +91,10 @@ final class TableCommands {
                         + addRows(
                                 table, consumer -> new RowSources(queries, table).readCopy(copy, copyInput, consumer)));
             }
-            case Delete delete -> deleteRows(delete, arguments);
+            case Delete delete ->
+                isTemporary(delete.tableName())
+                        ? deleteRows(delete, arguments)
+                        : relations.callInSnapshot(() -> deleteRows(delete, arguments));
             case Truncate(List<RelationName> names) -> {
                 Lists.map(names, name -> getTable(name, "TRUNCATE"))
                         .forEach(table ->
@@ -106,15 +112,32 @@ final class TableCommands {
     private View getTable(RelationName name, String privilege) {
         RelationSet current = relations.getRelations();
         if (current.findRelation(name)
-                .filter(table -> table.isTemporary() || (privilege.equals("INSERT") && relations.hasChangedRows(table)))
+                .filter(table ->
+                        isTemporary(current, table) || (privilege.equals("INSERT") && relations.hasChangedRows(table)))
                 .isEmpty()) {
             service.synchronizeWithLeader();
-            current = relations.getRelations();
+            return getTable(relations.getRelations(), name, privilege);
         }
+        return getTable(current, name, privilege);
+    }
+
+    private View getTable(RelationSet current, RelationName name, String privilege) {
         View table = ViewCommands.getTable(current, name);
         current.checkTablePrivilege(table, privilege);
         relations.checkWritable(table.isTemporary(), privilege);
         return current.getVisibleRevision(table);
+    }
+
+    private boolean isTemporary(RelationName name) {
+        RelationSet current = relations.getRelations();
+        return current.findRelation(name)
+                .filter(table -> isTemporary(current, table))
+                .isPresent();
+    }
+
+    /** Returns whether a table is temporary, and no saved one that this replica lacks can hide it. */
+    private static boolean isTemporary(RelationSet current, View table) {
+        return table.isTemporary() && current.getRequester().searchPath().indexOf(RelationName.TEMPORARY_SCHEMA) <= 0;
     }
 
     private Result createTable(CreateTable create, List<Argument> arguments) {
@@ -216,6 +239,7 @@ final class TableCommands {
     /** A query finds the positions of the rows, and each file that has one is replaced. */
     private Result deleteRows(Delete delete, List<Argument> arguments) {
         View table = getTable(delete.tableName(), "DELETE");
+        relations.recordReads(List.of(table), table.getTable().version());
         BitSet positions = new BitSet();
         List<Notice> notices = List.of();
         if (delete.conditionSql() == null && delete.usingSql() == null) {
@@ -253,14 +277,17 @@ final class TableCommands {
         return new Result(null, Collections.emptyIterator(), _ -> "DELETE " + positions.cardinality(), notices);
     }
 
+    /** The copy has its own id, so that no change of the table applies to it. */
     private View numberRows(View table) {
-        return table.withName(RelationName.TEMPORARY_SCHEMA, NUMBERED_TABLE_NAME)
-                .withOwnerName(relations.getRequester().roleName())
-                .withColumns(Stream.concat(
-                                table.columns().stream(),
-                                Stream.of(new ResultColumn(TableScan.POSITION_NAME, SqlType.BIGINT)))
-                        .toList())
-                .withTable(table.getTable().withUncommittedFiles(table.getFiles()));
+        return View.createTable(
+                        NUMBERED_TABLE_NAME,
+                        relations.getRequester().roleName(),
+                        Stream.concat(
+                                        table.columns().stream(),
+                                        Stream.of(new ResultColumn(TableScan.POSITION_NAME, SqlType.BIGINT)))
+                                .toList(),
+                        table.getTable())
+                .withName(RelationName.TEMPORARY_SCHEMA, NUMBERED_TABLE_NAME);
     }
 
     private static String toPositionSql(Delete delete) {

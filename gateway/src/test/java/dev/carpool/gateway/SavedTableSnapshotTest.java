@@ -1,0 +1,238 @@
+package dev.carpool.gateway;
+
+import static dev.carpool.gateway.TestingCoordinators.queryRows;
+import static dev.carpool.gateway.TestingSessions.execute;
+import static dev.carpool.gateway.TestingSessions.getSqlState;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A statement reads the saved relations at one version, and a commit validates what its transaction has relied on. */
+class SavedTableSnapshotTest {
+    private static final String BEGIN_REPEATABLE_READ = "BEGIN ISOLATION LEVEL REPEATABLE READ";
+    private static final String COUNT_SQL =
+            "SELECT (SELECT count(*) FROM inbox WHERE id > 0), (SELECT count(*) FROM archive)";
+    private static final String SWAP_SQL = """
+            CREATE TABLE next AS SELECT * FROM inbox WHERE id <> 1;
+            DROP TABLE inbox;
+            ALTER TABLE next RENAME TO inbox;
+            INSERT INTO archive VALUES (1)""";
+
+    private static TestingCoordinators cluster;
+
+    private String schemaName;
+    private Connection first;
+    private Connection second;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws IOException {
+        cluster = new TestingCoordinators(directory, 3, Map.of());
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @BeforeEach
+    void createTables() throws SQLException {
+        schemaName = "s" + UUID.randomUUID().toString().replace("-", "");
+        first = cluster.connect(0, "preferQueryMode=simple&currentSchema=" + schemaName);
+        second = cluster.connect(1, "preferQueryMode=simple&currentSchema=" + schemaName);
+        execute(second, "CREATE SCHEMA " + schemaName);
+        execute(second, "CREATE TABLE inbox (id int PRIMARY KEY); CREATE TABLE archive (id int)");
+        execute(second, "INSERT INTO inbox VALUES (1), (2), (3)");
+    }
+
+    @AfterEach
+    void closeConnections() throws SQLException {
+        cluster.scheduler.fallbackVersion = 0;
+        first.close();
+        second.close();
+    }
+
+    @Test
+    void repeatableReadSeesCommitsFromBeforeItsFirstStatement() throws SQLException {
+        execute(first, BEGIN_REPEATABLE_READ + "; SELECT count(*) FROM items");
+        execute(first, "INSERT INTO archive TABLE inbox; TRUNCATE inbox; COMMIT");
+        assertThat(queryRows(second, COUNT_SQL)).containsExactly("0|3");
+    }
+
+    @Test
+    void repeatableReadChecksKeysFromBeforeItsFirstStatement() throws SQLException {
+        execute(first, BEGIN_REPEATABLE_READ + "; INSERT INTO inbox SELECT id FROM items WHERE id = 9");
+        assertThat(getSqlState(first, "INSERT INTO inbox VALUES (1); COMMIT")).isEqualTo("23505");
+    }
+
+    @Test
+    void transactionAtAnOlderVersionFailsOnlyForTablesWithLaterCommits() throws SQLException {
+        cluster.scheduler.fallbackVersion = Long.parseLong(
+                queryRows(second, "SELECT max(snapshot_version()) FROM inbox").getFirst());
+        execute(first, "INSERT INTO archive VALUES (1); CREATE VIEW recent AS TABLE inbox");
+        execute(first, BEGIN_REPEATABLE_READ);
+        assertThat(queryRows(first, "SELECT max(snapshot_version()) FROM items"))
+                .containsExactly(Long.toString(cluster.scheduler.fallbackVersion));
+        assertThat(queryRows(first, "SELECT count(*) FROM recent")).containsExactly("3");
+        assertThat(getSqlState(first, "TABLE archive")).isEqualTo("40001");
+    }
+
+    @Test
+    void insertOfValuesFixesTheSnapshot() throws SQLException {
+        execute(first, BEGIN_REPEATABLE_READ + "; INSERT INTO archive VALUES (9)");
+        execute(second, "INSERT INTO inbox VALUES (4); TABLE inbox");
+        cluster.scheduler.executionHooks.add(() -> null);
+        assertThat(queryRows(first, "SELECT count(*) FROM items")).containsExactly("250");
+        assertThat(queryRows(first, COUNT_SQL)).containsExactly("3|1");
+    }
+
+    @Test
+    void repeatableReadKeepsItsNamesAfterASwap() throws SQLException {
+        execute(first, BEGIN_REPEATABLE_READ + "; TABLE archive");
+        execute(second, SWAP_SQL + "; CREATE TABLE later AS SELECT 1");
+        assertThat(queryRows(first, COUNT_SQL)).containsExactly("3|0");
+        assertThat(getSqlState(first, "TABLE later")).isEqualTo("40001");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE OR REPLACE VIEW shared AS SELECT id FROM inbox WHERE id = 1",
+                "DROP VIEW shared; CREATE VIEW shared AS SELECT 1 AS id; GRANT SELECT ON shared TO bob"
+            })
+    void snapshotDoesNotKeepAWiderDefinitionOfAGrantedView(String sql) throws SQLException {
+        execute(second, "CREATE VIEW shared AS TABLE inbox; GRANT SELECT ON shared TO bob");
+        execute(second, "GRANT USAGE ON SCHEMA %s TO bob".formatted(schemaName));
+        try (Connection bob = cluster.connect(2, "user=bob&password=bob&currentSchema=" + schemaName)) {
+            execute(bob, BEGIN_REPEATABLE_READ + "; TABLE shared");
+            execute(second, sql);
+            assertThat(getSqlState(bob, "TABLE shared")).isEqualTo("40001");
+        }
+    }
+
+    @Test
+    void queryDoesNotSeeHalfOfASwapThatCommitsWhileItRuns() throws SQLException {
+        executeDuringNextQuery(SWAP_SQL);
+        assertThat(queryRows(first, COUNT_SQL)).containsExactly("3|0");
+        assertThat(queryRows(first, COUNT_SQL)).containsExactly("2|1");
+    }
+
+    @Test
+    void queryAfterAnOwnChangeDoesNotSeeHalfOfACommit() throws SQLException {
+        execute(first, "BEGIN; INSERT INTO inbox VALUES (-1)");
+        executeDuringNextQuery("DELETE FROM inbox WHERE id = 1; INSERT INTO archive VALUES (1)");
+        assertThat(queryRows(first, COUNT_SQL)).containsExactly("3|0");
+        assertThat(queryRows(first, COUNT_SQL)).containsExactly("2|1");
+    }
+
+    @Test
+    void deleteReadsItsTableAndItsSubqueryAtOneVersion() throws SQLException {
+        executeDuringNextQuery("INSERT INTO inbox VALUES (4)");
+        execute(first, "DELETE FROM inbox WHERE id < (SELECT max(id) FROM inbox)");
+        assertThat(queryRows(first, "TABLE inbox ORDER BY 1")).containsExactly("3", "4");
+    }
+
+    @Test
+    void deleteAfterARenameKeepsTheOtherRows() throws SQLException {
+        execute(first, "BEGIN; INSERT INTO inbox VALUES (4); ALTER TABLE inbox RENAME TO targets");
+        execute(first, "INSERT INTO targets VALUES (5)");
+        execute(first, "DELETE FROM targets WHERE id NOT IN (SELECT max(id) FROM targets); COMMIT");
+        assertThat(queryRows(second, "TABLE targets")).containsExactly("5");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "TRUNCATE inbox; INSERT INTO inbox VALUES (1) | SELECT 1",
+                "DROP TABLE inbox | SELECT 1",
+                "INSERT INTO archive TABLE inbox | TRUNCATE inbox",
+                "ALTER TABLE inbox RENAME TO old; CREATE TABLE inbox AS TABLE old | DROP TABLE old",
+                "ALTER TABLE inbox RENAME TO old; CREATE TABLE inbox AS TABLE old | SELECT 1",
+                "DROP SCHEMA %s CASCADE | SELECT 1"
+            })
+    void commitDoesNotDiscardAConcurrentInsert(String statements) throws SQLException {
+        String[] parts = statements.formatted(schemaName).split("\\|", 2);
+        execute(first, "BEGIN; " + parts[0]);
+        execute(second, "INSERT INTO inbox VALUES (4)");
+        execute(first, parts[1]);
+        assertThat(getSqlState(first, "COMMIT")).isEqualTo("40001");
+        assertThat(queryRows(second, COUNT_SQL)).containsExactly("4|0");
+    }
+
+    @Test
+    void cascadeDoesNotDropAConcurrentRelation() throws SQLException {
+        execute(first, "BEGIN; DROP TABLE inbox CASCADE");
+        execute(second, "CREATE VIEW recent AS TABLE inbox");
+        assertThat(getSqlState(first, "SELECT 1; COMMIT")).isEqualTo("40001");
+    }
+
+    @Test
+    void insertFollowsARenameButNotASwap() throws SQLException {
+        execute(first, "BEGIN; INSERT INTO inbox VALUES (4)");
+        execute(second, "ALTER TABLE inbox RENAME TO orders");
+        execute(first, "COMMIT; BEGIN; INSERT INTO orders VALUES (5)");
+        execute(second, "ALTER TABLE orders RENAME TO old; CREATE TABLE orders AS TABLE old");
+        assertThat(getSqlState(first, "COMMIT")).isEqualTo("40001");
+        assertThat(queryRows(first, "SELECT max(id) FROM orders")).containsExactly("4");
+    }
+
+    @Test
+    void rolledBackTruncationAndUnrelatedCommitsDoNotConflict() throws SQLException {
+        execute(first, "BEGIN ISOLATION LEVEL SERIALIZABLE; SAVEPOINT s; TRUNCATE inbox; ROLLBACK TO s");
+        execute(first, "TABLE archive; TRUNCATE archive; INSERT INTO archive VALUES (9)");
+        execute(second, "INSERT INTO inbox VALUES (4); CREATE TABLE unrelated AS SELECT 1");
+        execute(first, "COMMIT");
+        assertThat(queryRows(second, COUNT_SQL)).containsExactly("4|1");
+    }
+
+    @Test
+    void serializableRefusesWriteSkewThatRepeatableReadAllows() throws SQLException {
+        startWriteSkew("SERIALIZABLE", 4);
+        assertThat(getSqlState(first, "COMMIT")).isEqualTo("40001");
+        startWriteSkew("REPEATABLE READ", 5);
+        execute(first, "COMMIT");
+        assertThat(queryRows(second, COUNT_SQL)).containsExactly("5|1");
+    }
+
+    @Test
+    void temporaryViewFollowsItsInputByIdentity() throws SQLException {
+        execute(first, "CREATE TEMP VIEW total AS SELECT sum(id) FROM inbox");
+        execute(second, "ALTER TABLE inbox RENAME TO old; CREATE TABLE inbox AS SELECT 100 AS id");
+        assertThat(queryRows(first, "TABLE total")).containsExactly("6");
+        execute(second, "DROP TABLE old");
+        assertThat(getSqlState(first, "TABLE total")).isEqualTo("42P01");
+        execute(first, "DROP VIEW total");
+    }
+
+    @Test
+    void searchPathOrdersTheTemporarySchema() throws SQLException {
+        execute(first, "SET search_path = pg_temp, %s; CREATE TABLE inbox AS SELECT 100 AS id".formatted(schemaName));
+        execute(first, "SET search_path = %s, pg_temp; INSERT INTO inbox VALUES (4)".formatted(schemaName));
+        assertThat(queryRows(first, "SELECT (SELECT max(id) FROM inbox), (SELECT max(id) FROM pg_temp.inbox)"))
+                .containsExactly("4|100");
+    }
+
+    /** Each transaction reads the table that the other writes, and the second commits. */
+    private void startWriteSkew(String level, int id) throws SQLException {
+        execute(first, "BEGIN ISOLATION LEVEL %s; TABLE inbox; INSERT INTO archive VALUES (%d)".formatted(level, id));
+        execute(
+                second,
+                "BEGIN ISOLATION LEVEL %s; TABLE archive; INSERT INTO inbox VALUES (%d); COMMIT".formatted(level, id));
+    }
+
+    private void executeDuringNextQuery(String sql) {
+        cluster.scheduler.executionHooks.add(() -> second.createStatement().execute(sql));
+    }
+}
