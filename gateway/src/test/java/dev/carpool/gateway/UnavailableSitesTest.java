@@ -110,6 +110,18 @@ class UnavailableSitesTest {
     }
 
     @Test
+    void pinnedSnapshotStaysStaleIfANewLeaderUnderstatesItsAge() throws SQLException {
+        cluster.scheduler.stalenessMs = 75_000;
+        statement.execute("SET carpool.on_stale = 'warning'; BEGIN ISOLATION LEVEL REPEATABLE READ");
+        assertThat(queryText("SELECT count(*) FROM items")).isEqualTo("250");
+
+        cluster.scheduler.stalenessMs = 0;
+        statement.execute("SET carpool.on_stale = 'error'");
+
+        assertThatThrownBy(() -> queryText("SELECT count(*) FROM items")).hasMessageContaining("stale answer");
+    }
+
+    @Test
     void httpAnswerListsItsExcludedSites() {
         String queryId = cluster.submitQuery(
                 0, Map.of("sql", "SELECT 1", "unavailable_sites", "exclude", "idempotency_key", "key"));

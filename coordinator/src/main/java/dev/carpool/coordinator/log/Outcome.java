@@ -38,7 +38,7 @@ public sealed interface Outcome {
             @Nullable Cost cost,
             @Nullable Waits waits)
             implements Outcome {
-        private static final long MAX_FRESH_AGE_MS = 60_000;
+        public static final long MAX_FRESH_AGE_MS = 60_000;
 
         /** The log retains an hour of outcomes, and most repeat the columns of another. */
         private static final Interner<List<ResultColumn>> COLUMN_LISTS = Interner.newWeakInterner();

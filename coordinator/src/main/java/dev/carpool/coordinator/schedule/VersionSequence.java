@@ -178,15 +178,15 @@ final class VersionSequence {
     }
 
     /**
-     * Returns when a version was chosen. For another leader's version it is estimated from the number. That can only
-     * add to an answer's age, because the sites' confirmations bound the age independently.
+     * Returns when a version was chosen. For another leader's version it is estimated from the number. The sites'
+     * confirmations and the session of a transaction bound its age independently.
      */
     long getChosenAtNanos(long version) {
         // The bounds of a merge were not chosen, but omit no more than an earlier version does.
         Map.Entry<Long, Long> chosen = chosenAtNanos.floorEntry(version);
         return chosen != null
                 ? chosen.getValue()
-                : loop.getNanos() - TimeUnit.MICROSECONDS.toNanos(Math.max(0, clock.getEpochMicros() - version));
+                : loop.getNanos() - TimeUnit.MICROSECONDS.toNanos(Math.max(0, clock.getVersionMicros() - version));
     }
 
     /** Starts again below the versions that came from a clock far ahead, which has been corrected. Sites have refused them. */

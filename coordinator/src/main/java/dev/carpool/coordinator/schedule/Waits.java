@@ -22,4 +22,8 @@ public record Waits(
         int executionMs,
         int siteWaitMs,
         int retryMs,
-        @Nullable List<Integer> awaitedSites) {}
+        @Nullable List<Integer> awaitedSites) {
+    public long sumMillis() {
+        return (long) queueMs + planningMs + transferMs + executionMs + siteWaitMs + retryMs;
+    }
+}

@@ -141,15 +141,21 @@ final class ClusterQueries {
     private Result runQuery(String sql, List<Argument> arguments, boolean isSaved) {
         Supplier<QueryDescription> description =
                 () -> service.describeQuery(getRequester(), sql, createContext(arguments));
-        Supplier<Result> query =
-                () -> runQuery(sql, arguments, snapshotPolicy.chooseExclusion(isSaved, description), description);
+        Supplier<Result> query = () ->
+                runQuery(sql, arguments, snapshotPolicy.chooseExclusion(isSaved, description), description, false);
         return snapshotPolicy.getAsOfVersion() != 0
                 ? query.get()
                 : transaction.getRelations().callQuery(query);
     }
 
+    /** An answer that has become stale on its way to the session is computed again, unless isRepeated. */
     private Result runQuery(
-            String sql, List<Argument> arguments, SiteExclusion exclusion, Supplier<QueryDescription> description) {
+            String sql,
+            List<Argument> arguments,
+            SiteExclusion exclusion,
+            Supplier<QueryDescription> description,
+            boolean isRepeated) {
+        long startNanos = System.nanoTime();
         long asOfVersion = snapshotPolicy.getAsOfVersion();
         long pinnedVersion = asOfVersion == 0 ? transaction.getPinnedVersion() : asOfVersion;
         List<View> readRelations = new ArrayList<>();
@@ -174,9 +180,17 @@ final class ClusterQueries {
             case Outcome.Cancelled _ -> throw createCancellation();
             case Outcome.Succeeded success
             when snapshotPolicy.hidesExcludedSites(success.answer(), description) ->
-                runQuery(sql, arguments, snapshotPolicy.chooseNoExclusion(), description);
+                runQuery(sql, arguments, snapshotPolicy.chooseNoExclusion(), description, isRepeated);
             case Outcome.Succeeded success -> {
-                Result result = createResult(finished, success, description);
+                long reportedMs = success.answer().stalenessMs();
+                long ageMs = snapshotPolicy.chooseAge(
+                        reportedMs,
+                        AnswerAge.computeMillis(
+                                success, System.nanoTime() - startNanos, transaction.findPinnedAgeMs()));
+                if (pinnedVersion == 0 && !isRepeated && ageMs != reportedMs) {
+                    yield runQuery(sql, arguments, exclusion, description, true);
+                }
+                Result result = createResult(finished, success, ageMs, description);
                 if (asOfVersion == 0) {
                     transaction
                             .getRelations()
@@ -304,20 +318,20 @@ final class ClusterQueries {
     }
 
     private Result createResult(
-            QueryRecord.Finished query, Outcome.Succeeded success, Supplier<QueryDescription> description) {
+            QueryRecord.Finished query, Outcome.Succeeded success, long ageMs, Supplier<QueryDescription> description) {
         long queryId = query.queryId();
         QueryOutcome answer = success.answer();
         String message = "snapshot version %d, query id %d".formatted(answer.snapshotVersion(), queryId);
         boolean isPast = snapshotPolicy.getAsOfVersion() != 0;
-        boolean isOld = !isPast && (success.isStale() || snapshotPolicy.exceedsMaxStaleness(answer));
+        boolean isOld = snapshotPolicy.isStale(ageMs);
         if (isOld) {
             message = "stale answer: %s, age %d ms, lagging sites %s"
                     .formatted(
                             message,
-                            answer.stalenessMs(),
+                            ageMs,
                             answer.laggingSites().stream().boxed().toList());
             message += describeStalls(answer.laggingSites());
-            snapshotPolicy.checkStaleness(answer, message, description);
+            snapshotPolicy.checkStaleness(ageMs, message, description);
         }
         if (!answer.excludedSites().isEmpty()) {
             message = "%s%s, excluded sites %s"
@@ -327,7 +341,7 @@ final class ClusterQueries {
                             answer.excludedSites().stream().boxed().toList());
         }
         if (!isPast) {
-            transaction.recordSnapshot(answer.snapshotVersion(), answer.excludedSites());
+            transaction.recordSnapshot(answer.snapshotVersion(), answer.excludedSites(), ageMs);
         }
         settings.setReadOnlyValue("carpool.snapshot_version", Long.toString(answer.snapshotVersion()));
         settings.setReadOnlyValue("carpool.query_id", Long.toString(queryId));

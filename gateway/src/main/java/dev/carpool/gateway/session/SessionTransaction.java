@@ -4,6 +4,8 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 
 /** The transaction state of a session. It governs settings, views, temporary tables, portals, now() and the snapshot. */
 final class SessionTransaction {
@@ -15,6 +17,7 @@ final class SessionTransaction {
     private Session.TransactionStatus status = Session.TransactionStatus.IDLE;
     private long startMicros;
     private long firstSnapshotVersion;
+    private long firstSnapshotAtNanos;
     private IntRanges firstExcludedSites = IntRanges.EMPTY;
 
     SessionTransaction(SessionSettings settings, SessionRelations relations, NamedObjects<Portal> portals) {
@@ -79,8 +82,16 @@ final class SessionTransaction {
         return getPinnedVersion() == 0 ? IntRanges.EMPTY : firstExcludedSites;
     }
 
-    void recordSnapshot(long version, IntRanges excludedSites) {
+    /** Returns the age of the snapshot of {@link #getPinnedVersion}. */
+    OptionalLong findPinnedAgeMs() {
+        return getPinnedVersion() == 0
+                ? OptionalLong.empty()
+                : OptionalLong.of(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - firstSnapshotAtNanos));
+    }
+
+    void recordSnapshot(long version, IntRanges excludedSites, long ageMs) {
         if (firstSnapshotVersion == 0) {
+            firstSnapshotAtNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMs);
             firstSnapshotVersion = version;
             firstExcludedSites = excludedSites;
             if (relations.isRepeatableRead()) {

@@ -1,5 +1,6 @@
 package dev.carpool.gateway.session;
 
+import dev.carpool.coordinator.log.Outcome;
 import dev.carpool.coordinator.schedule.QueryScheduler.QueryOutcome;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
@@ -52,15 +53,27 @@ record SnapshotPolicy(SessionSettings settings, SessionTransaction transaction) 
         return SiteExclusion.NONE;
     }
 
-    boolean exceedsMaxStaleness(QueryOutcome answer) {
-        return answer.stalenessMs()
+    /** Returns the leader's figure, unless the session's bound of the age is past a limit that it is not. */
+    long chooseAge(long reportedMs, long boundMs) {
+        return isStale(reportedMs) == isStale(boundMs)
+                        && exceedsMaxStaleness(reportedMs) == exceedsMaxStaleness(boundMs)
+                ? reportedMs
+                : boundMs;
+    }
+
+    boolean isStale(long ageMs) {
+        return getAsOfVersion() == 0 && (ageMs > Outcome.Succeeded.MAX_FRESH_AGE_MS || exceedsMaxStaleness(ageMs));
+    }
+
+    private boolean exceedsMaxStaleness(long ageMs) {
+        return ageMs
                 > DurationText.parseMilliseconds(settings.getValue("carpool.max_staleness"))
                         .orElseThrow();
     }
 
     /** Throws SNAPSHOT_TOO_OLD with {@code message} unless the session accepts the answer's age. */
-    void checkStaleness(QueryOutcome answer, String message, Supplier<QueryDescription> description) {
-        if (exceedsMaxStaleness(answer)
+    void checkStaleness(long ageMs, String message, Supplier<QueryDescription> description) {
+        if (exceedsMaxStaleness(ageMs)
                 && settings.getValue("carpool.on_stale").equals("error")
                 && !description.get().selectsSnapshot()) {
             throw new CarpoolException(
