@@ -17,7 +17,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Generated values of rows that change again before the site reads them. */
 class GeneratedColumnsTest extends TestingSourceBase {
-    private static final String LOOKUP = "LEFT JOIN t stored";
+    private static final String LOOKUP = "LEFT JOIN public.\"t\" stored";
     private static final String SCHEMA = "CREATE TABLE t (id int PRIMARY KEY, net int, gross int)";
     private static final String SOURCE = """
             CREATE FUNCTION twice(int) RETURNS int IMMUTABLE RETURN 2 * $1;
