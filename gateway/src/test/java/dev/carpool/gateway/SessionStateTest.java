@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -173,6 +174,33 @@ class SessionStateTest {
         execute("SET TIME ZONE INTERVAL '+02:00' HOUR TO MINUTE");
 
         assertThat(queryRows(connection, "SELECT t::text FROM march")).containsExactly("2026-03-01 01:00:00+02");
+    }
+
+    @Test
+    void zoneIntervalThatPostgresReadsInAnotherUnitIsRefused() throws SQLException {
+        for (String interval : List.of("'5'", "'5:30' HOUR", "'5' HOUR TO MINUTE")) {
+            assertSqlState("22023", () -> execute("SET TIME ZONE INTERVAL " + interval));
+        }
+        execute("SET TIME ZONE INTERVAL '5' HOUR");
+
+        assertThat(queryRows(connection, "SHOW TimeZone")).containsExactly("<+05>-05");
+    }
+
+    @Test
+    void readOnlySettingIsABoolean() throws SQLException {
+        assertSqlState("22023", () -> execute("SET default_transaction_read_only = 'maybe'"));
+        execute("SET default_transaction_read_only = 't'");
+
+        assertSqlState("25006", () -> execute("CREATE TABLE read_only (id integer)"));
+    }
+
+    @ExpectedToFail(value = "session_settings_differ_from_postgres", withExceptions = SQLException.class)
+    @Test
+    void commitAcceptsAndNoChain() throws SQLException {
+        execute("BEGIN; SET application_name = 'committed'");
+        execute("COMMIT AND NO CHAIN");
+
+        assertThat(queryRows(connection, "SHOW application_name")).containsExactly("committed");
     }
 
     @Test

@@ -34,6 +34,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -311,7 +312,8 @@ public final class LocalCluster {
     public void stop() throws IOException, InterruptedException {
         List<Node> running =
                 readClusterFile().nodes().stream().filter(this::isRunning).toList();
-        Processes.stop(findProcesses());
+        // An interrupted command can leave a node that cluster.json does not list, or lists with another process id.
+        Processes.stop(Stream.concat(findProcesses().stream(), Processes.findNodes(directory.resolve("nodes"))).distinct().toList());
         wan.stop();
         new LocalSlots(directory, running, progress).reportSlots();
     }

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -44,6 +45,15 @@ final class Processes {
                 .flatMap(ProcessHandle::of)
                 .filter(process -> Stream.of(process.info().arguments().orElse(new String[0]))
                         .anyMatch(argument -> isSameFile(argument, argumentFile)));
+    }
+
+    /** Returns the node processes whose configuration file is in a subdirectory of nodesDirectory. */
+    static Stream<ProcessHandle> findNodes(Path nodesDirectory) {
+        return ProcessHandle.allProcesses().filter(process -> {
+            List<String> arguments = List.of(process.info().arguments().orElse(new String[0]));
+            return Collections.indexOfSubList(arguments, List.of("dev.carpool.cli.Main", "node", "--config")) >= 0
+                    && isSameFile(arguments.getLast().replaceFirst("/[^/]+/node\\.json$", ""), nodesDirectory);
+        });
     }
 
     /** The cluster may have been started through another path to its directory, such as a symbolic link. */

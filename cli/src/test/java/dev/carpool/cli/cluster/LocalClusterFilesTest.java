@@ -12,6 +12,7 @@ import dev.carpool.storage.schema.SchemaParser;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.nio.file.attribute.PosixFilePermission;
 import java.util.List;
 import java.util.Map;
@@ -97,6 +98,28 @@ class LocalClusterFilesTest {
 
         assertThatThrownBy(() -> configureCluster(Map.of())).hasMessageContaining("a different schema");
         assertThat(records).exists();
+    }
+
+    @Test
+    void stopEndsANodeThatTheClusterFileNoLongerLists() throws Exception {
+        configureCluster(Map.of());
+        Process removed = startIdleNode(writeFile("cluster/nodes/site-9/node.json", ""));
+        Process foreign = startIdleNode(writeFile("other/nodes/site-9/node.json", ""));
+        try {
+            new LocalCluster(cluster.resolve(""), _ -> {}).stop();
+
+            assertThat(removed.waitFor(Duration.ofSeconds(30))).isTrue();
+            assertThat(foreign.isAlive()).isTrue();
+        } finally {
+            removed.destroy();
+            foreign.destroy();
+        }
+    }
+
+    /** Starts a process with a node's arguments, which waits for input. */
+    private static Process startIdleNode(Path nodeFile) throws IOException {
+        return new ProcessBuilder("bash", "-c", "read", "dev.carpool.cli.Main", "node", "--config", nodeFile.toString())
+                .start();
     }
 
     @Test

@@ -121,7 +121,7 @@ final class SessionSettings {
     }
 
     boolean isReadOnly() {
-        return getValue("transaction_read_only").matches("(?i)on|true|yes|1");
+        return getValue("transaction_read_only").equals("on");
     }
 
     long getTimeoutMs() {

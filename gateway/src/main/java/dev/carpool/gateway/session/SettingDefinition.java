@@ -77,8 +77,8 @@ record SettingDefinition(
             defineChoice(SnapshotPolicy.AS_OF_VERSION, "0", "\\d{1,18}"),
             new SettingDefinition("search_path", Requester.DEFAULT_SEARCH_PATH, false, Optional::of),
             defineIgnored("default_table_access_method", "heap"),
-            defineIgnored("default_transaction_read_only", "off"),
-            defineIgnored("transaction_read_only", "off"),
+            defineBoolean("default_transaction_read_only"),
+            defineBoolean("transaction_read_only"),
             defineIgnored("default_transaction_deferrable", "off"),
             defineIgnored("transaction_deferrable", "off"),
             defineIgnoredDuration("lock_timeout"),
@@ -115,6 +115,17 @@ record SettingDefinition(
 
     private static SettingDefinition defineChoice(String name, String defaultValue, String choices) {
         return new SettingDefinition(name, defaultValue, false, text -> findChoice(text, choices));
+    }
+
+    /** Defines a setting that is off by default. Like PostgreSQL, it accepts each unique prefix of a boolean. */
+    private static SettingDefinition defineBoolean(String name) {
+        return new SettingDefinition(
+                name,
+                "off",
+                false,
+                text -> findChoice(text, "on|1|t|tr|tru|true|y|ye|yes")
+                        .map(_ -> "on")
+                        .or(() -> findChoice(text, "of|off|0|f|fa|fal|fals|false|n|no").map(_ -> "off")));
     }
 
     /** Defines a setting that is stored but has no effect on any answer. */

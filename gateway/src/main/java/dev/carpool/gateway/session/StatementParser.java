@@ -206,12 +206,16 @@ public final class StatementParser {
     /** Returns the POSIX zone of an interval east of Greenwich, as PostgreSQL shows it. A POSIX offset counts west. */
     private String parseIntervalZone() {
         String text = cursor.readToken().text().strip();
-        if (accept("hour") && accept("to") && !accept("minute")) {
+        boolean hasHour = accept("hour");
+        boolean hasMinute = hasHour && accept("to");
+        if (hasMinute && !accept("minute")) {
             throw cursor.createSyntaxError();
         }
         Matcher offset = Pattern.compile("([+-]?)(\\d{1,2})(?::([0-5]\\d)(?::00)?| hours?)?")
                 .matcher(text);
-        if (!offset.matches()) {
+        // PostgreSQL reads a bare number in the qualifier's last unit, or else as seconds, and HOUR drops the minutes.
+        boolean isHourOnly = hasHour && !hasMinute;
+        if (!offset.matches() || (isHourOnly ? offset.group(3) != null : text.matches("[+-]?0?[1-9]\\d?"))) {
             throw new CarpoolException(
                     ErrorCode.INVALID_PARAMETER_VALUE,
                     "time zone interval \"%s\" is not hours and minutes".formatted(text));

@@ -7,7 +7,9 @@ import dev.carpool.site.ledger.LedgerFile.Update;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
+import java.util.function.LongSupplier;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,7 +33,10 @@ public final class ByteLedger {
     private final LedgerFile file;
     private final String siteName;
     private final Duration retention;
+
+    /** It ignores jumps of the wall clock, which would expire every entry. */
     private final InstantSource clock;
+
     private final LinkedHashMap<Long, Entry> entriesByUpdateTime = new LinkedHashMap<>();
     private final LinkedHashMap<Long, Entry> unflushedEntries = new LinkedHashMap<>();
     private long transferBytesSent;
@@ -54,11 +59,13 @@ public final class ByteLedger {
     /** A query's share of its transfers or, with a null id, the bytes that served no query or have expired. */
     public record QueryBytes(@Nullable String queryId, long bytesSent) {}
 
-    public ByteLedger(Path path, String siteName, Duration retention, InstantSource clock) {
+    public ByteLedger(Path path, String siteName, Duration retention, InstantSource wallClock, LongSupplier nanoClock) {
         this.file = new LedgerFile(path);
         this.siteName = siteName;
         this.retention = retention;
-        this.clock = clock;
+        Instant startTime = wallClock.instant();
+        long startNanos = nanoClock.getAsLong();
+        clock = () -> startTime.plusNanos(nanoClock.getAsLong() - startNanos);
         try {
             for (Update update : file.readUpdates()) {
                 transferBytesSent = update.totals().transferBytesSent();

@@ -27,7 +27,7 @@ public final class SiteTransfers implements AutoCloseable {
                 config.dataDirectory().resolve("ledger"),
                 config.name(),
                 settings.get(SiteSettings.LEDGER_RETENTION),
-                InstantSource.system());
+                InstantSource.system(), System::nanoTime);
         Spool spool = new Spool(
                 config.dataDirectory().resolve("spool"),
                 new Spool.Limits(

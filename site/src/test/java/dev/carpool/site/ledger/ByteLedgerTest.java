@@ -23,6 +23,7 @@ class ByteLedgerTest {
     @TempDir
     Path directory;
 
+    private Duration clockOffset = Duration.ZERO;
     private Instant now = Instant.EPOCH;
 
     @Test
@@ -53,6 +54,16 @@ class ByteLedgerTest {
         now = now.plus(Duration.ofMinutes(90));
 
         assertThat(openLedger().getQueries()).containsExactly(new QueryBytes(null, 7), new QueryBytes("1", 120));
+    }
+
+    @Test
+    void jumpOfTheWallClockExpiresNoTransfer() {
+        ByteLedger ledger = openLedger();
+        ledger.openTransfer(5, "hub-1", List.of(1L)).accept(100);
+        clockOffset = Duration.ofHours(4);
+        ledger.flush();
+
+        assertThat(ledger.getQueries()).containsExactly(new QueryBytes("1", 100));
     }
 
     @Test
@@ -149,7 +160,7 @@ class ByteLedgerTest {
     }
 
     private ByteLedger openLedger() {
-        return new ByteLedger(getPath(), "site-7", Duration.ofHours(2), () -> now);
+        return new ByteLedger(getPath(), "site-7", Duration.ofHours(2), () -> now.plus(clockOffset), () -> Duration.ofMillis(now.toEpochMilli()).toNanos());
     }
 
     private Path getPath() {

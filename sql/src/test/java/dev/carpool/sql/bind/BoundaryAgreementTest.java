@@ -342,6 +342,12 @@ final class BoundaryAgreementTest {
                 "UTC");
     }
 
+    @ExpectedToFail(value = "stored_boundary_time_is_unreadable", withExceptions = AssertionError.class)
+    @Test
+    void lastInstantOfYear9999IsShownEastOfUtc() {
+        assertAgreement("SELECT timestamptz '9999-12-31 23:59:59+00'", "Europe/Berlin");
+    }
+
     @Test
     void formatDropsAPrefixWithoutAField() {
         assertAgreement(
