@@ -34,7 +34,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -313,7 +312,9 @@ public final class LocalCluster {
         List<Node> running =
                 readClusterFile().nodes().stream().filter(this::isRunning).toList();
         // An interrupted command can leave a node that cluster.json does not list, or lists with another process id.
-        Processes.stop(Stream.concat(findProcesses().stream(), Processes.findNodes(directory.resolve("nodes"))).distinct().toList());
+        Processes.stop(Stream.concat(findProcesses().stream(), Processes.findNodes(directory.resolve("nodes")))
+                .distinct()
+                .toList());
         wan.stop();
         new LocalSlots(directory, running, progress).reportSlots();
     }

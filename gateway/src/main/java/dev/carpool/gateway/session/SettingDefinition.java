@@ -125,7 +125,8 @@ record SettingDefinition(
                 false,
                 text -> findChoice(text, "on|1|t|tr|tru|true|y|ye|yes")
                         .map(_ -> "on")
-                        .or(() -> findChoice(text, "of|off|0|f|fa|fal|fals|false|n|no").map(_ -> "off")));
+                        .or(() -> findChoice(text, "of|off|0|f|fa|fal|fals|false|n|no")
+                                .map(_ -> "off")));
     }
 
     /** Defines a setting that is stored but has no effect on any answer. */

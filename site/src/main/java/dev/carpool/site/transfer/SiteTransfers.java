@@ -27,7 +27,8 @@ public final class SiteTransfers implements AutoCloseable {
                 config.dataDirectory().resolve("ledger"),
                 config.name(),
                 settings.get(SiteSettings.LEDGER_RETENTION),
-                InstantSource.system(), System::nanoTime);
+                InstantSource.system(),
+                System::nanoTime);
         Spool spool = new Spool(
                 config.dataDirectory().resolve("spool"),
                 new Spool.Limits(

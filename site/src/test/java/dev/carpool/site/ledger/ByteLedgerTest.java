@@ -160,7 +160,12 @@ class ByteLedgerTest {
     }
 
     private ByteLedger openLedger() {
-        return new ByteLedger(getPath(), "site-7", Duration.ofHours(2), () -> now.plus(clockOffset), () -> Duration.ofMillis(now.toEpochMilli()).toNanos());
+        return new ByteLedger(
+                getPath(),
+                "site-7",
+                Duration.ofHours(2),
+                () -> now.plus(clockOffset),
+                () -> Duration.ofMillis(now.toEpochMilli()).toNanos());
     }
 
     private Path getPath() {

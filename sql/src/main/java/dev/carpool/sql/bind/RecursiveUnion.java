@@ -31,7 +31,8 @@ final class RecursiveUnion {
         this.seed = seed;
         // The scale of a numeric can grow in each iteration. The length of a character type decides its padding.
         this.output = seed.values().stream()
-                .map(value -> context.createColumn(value.type().isBlankPadded() ? value.type() : Types.removeModifiers(value.type())))
+                .map(value -> context.createColumn(
+                        value.type().isBlankPadded() ? value.type() : Types.removeModifiers(value.type())))
                 .toList();
     }
 
@@ -67,7 +68,9 @@ final class RecursiveUnion {
         for (int index = 0; index < output.size(); index++) {
             SqlType expected = output.get(index).type();
             Expression value = term.values().get(index);
-            boolean isOtherLength = expected.isBlankPadded() && expected.precision() > 0 && !value.type().equals(expected);
+            boolean isOtherLength = expected.isBlankPadded()
+                    && expected.precision() > 0
+                    && !value.type().equals(expected);
             if (isOtherLength || !Types.convertsImplicitly(value.type(), expected)) {
                 throw fail(
                         DATATYPE_MISMATCH,
