@@ -17,6 +17,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class KeyQueryTest {
     @ParameterizedTest
@@ -116,6 +117,25 @@ class KeyQueryTest {
 
         assertThat(simulation.getAnswer(submission).sitesByInput().getFirst()).doesNotContain(keyOnlySiteId);
         assertThat(submission.outcome.resultNow().stalenessMs()).isGreaterThanOrEqualTo(5000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "key_query_fails_during_outage", withExceptions = AssertionError.class)
+    void answersDuringAnOutageAlthoughItsKeysHaveChanged() {
+        TestingSimulation simulation = createSimulation("full");
+        Submission first = simulation.submit(createQuery("SELECT 1", "SELECT keys"), ExplainMode.NONE, 0);
+        simulation.runFor(Duration.ofSeconds(30));
+        simulation.hubs.retainedKeys = findKey(simulation, first);
+        simulation.submit("SELECT 2", Sites.ALL);
+        simulation.runFor(Duration.ofSeconds(1));
+        IntRanges.range(1, TestingHubs.SITE_COUNT + 1).stream()
+                .forEach(siteId -> simulation.hubs.setSiteOffline(siteId, true));
+        simulation.runFor(Duration.ofSeconds(30));
+
+        Submission repeated = simulation.submit(createQuery("SELECT 1", "SELECT keys"), ExplainMode.NONE, 0);
+        simulation.runFor(Duration.ofMinutes(1));
+
+        assertThat(repeated.outcome).isCompleted();
     }
 
     @Test

@@ -109,6 +109,9 @@ final class TestingHubs implements HubCaller {
     /** The constant in the predicate of a result's fragment, if it has one. */
     final Map<String, String> literalsByResultId = new HashMap<>();
 
+    /** If set, the only constant for which the hubs hold a restricted fragment of an offline site. */
+    String retainedKeys;
+
     /** The dates of all fragments of a result. */
     final Map<String, IntRanges> datesByResultId = new HashMap<>();
 
@@ -803,6 +806,12 @@ final class TestingHubs implements HubCaller {
         }
         List<Integer> sites = sitesByInput.stream().flatMap(List::stream).toList();
         siteWaitCount += sites.stream().anyMatch(site -> closedVersions.getOrDefault(site, 0L) < version) ? 1 : 0;
+        String keys = literalsByResultId.get(run.resultId());
+        IntRanges offlineInputs =
+                IntRanges.from(sites.stream().filter(offlineSites::contains).mapToInt(site -> site));
+        if (retainedKeys != null && keys != null && !retainedKeys.equals(keys) && !offlineInputs.isEmpty()) {
+            return new RunQuery.Failed(Failure.ofUnavailableSites(offlineInputs, 0));
+        }
         Optional<Failure> failure = closeVersion(sites, version);
         if (failure.isPresent()) {
             return new RunQuery.Failed(failure.get());

@@ -34,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Scenarios on virtual time, so the bounds on waits do not depend on the machine. */
 class WindowSchedulerTest {
@@ -466,6 +467,20 @@ class WindowSchedulerTest {
                 .isEqualTo(simulation.scheduler.getStatus().get("snapshot_version"))
                 .isGreaterThanOrEqualTo(version + 90_000_000);
         assertThat(unaffected.outcome.resultNow().laggingSites()).isEqualTo(IntRanges.EMPTY);
+    }
+
+    @Test
+    @ExpectedToFail(value = "site_removal_ends_offline_answers", withExceptions = AssertionError.class)
+    void answersWhileASiteIsOfflineAfterTheRemovalOfAnother() {
+        runQuery(0);
+        simulation.hubs.setSiteOffline(4, true);
+        simulation.runFor(Duration.ofSeconds(90));
+        simulation.changeMembership(IntRanges.of(3), Set.of());
+
+        Submission submission = simulation.submit("SELECT 2", Sites.ALL);
+        simulation.runFor(Duration.ofMinutes(1));
+
+        assertThat(submission.outcome).isCompleted();
     }
 
     @Test
