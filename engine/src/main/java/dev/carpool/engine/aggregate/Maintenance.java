@@ -11,6 +11,7 @@ import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expressions;
+import dev.carpool.engine.scan.ChangedRowsPermit;
 import dev.carpool.engine.scan.ComputeMetrics;
 import dev.carpool.engine.scan.GatheredBlock;
 import dev.carpool.engine.scan.ReferenceVersions;
@@ -112,14 +113,16 @@ final class Maintenance {
         GatheredBlock changes = target.getChanges(revision.sites());
         boolean hasChanges = changes.getDateRuns().countRows(dates) > 0;
         if (hasChanges || !keys.isEmpty()) {
-            AggregationPlan earlierPlan = planSignedRows(earlier);
-            if (hasChanges) {
-                applyChanges(changes, earlierPlan);
+            try (ChangedRowsPermit permit = table.context().caches().createChangedRowsPermit()) {
+                AggregationPlan earlierPlan = planSignedRows(earlier);
+                if (hasChanges) {
+                    applyChanges(changes, earlierPlan, permit);
+                }
+                if (!keys.isEmpty()) {
+                    applyChangedKeys(keys, earlierPlan, planSignedRows(later), maxCost, permit);
+                }
+                compactPieces();
             }
-            if (!keys.isEmpty()) {
-                applyChangedKeys(keys, earlierPlan, planSignedRows(later), maxCost);
-            }
-            compactPieces();
         }
         return new Revision(inputs.version(), target.versions, references, dates, List.copyOf(pieces));
     }
@@ -137,13 +140,15 @@ final class Maintenance {
         return keyRowCount > MAX_FREE_KEY_ROWS && keyRowCount * KEY_ROW_COST > (double) maxCost;
     }
 
-    private void applyChanges(GatheredBlock changes, AggregationPlan plan) {
+    private void applyChanges(GatheredBlock changes, AggregationPlan plan, ChangedRowsPermit permit) {
+        permit.addRows(changes.getRowCount());
         Column counted = format.countedColumn;
         if (counted != null) {
             List<GatheredBlock> removed = new ArrayList<>();
             List<GatheredBlock> added = new ArrayList<>();
             for (IntRanges period : listPeriods(Periods.getDates(changes.getDateRuns()))) {
                 GatheredBlock clusters = target.selectClusters(changes, counted, period);
+                table.context().caches().verifyGatheredRows(permit.addRows(clusters.getRowCount()));
                 added.add(cancelRows(clusters, plan));
                 removed.add(cancelRows(
                         new GatheredBlock(List.of(
@@ -162,7 +167,11 @@ final class Maintenance {
     }
 
     private void applyChangedKeys(
-            List<ChangedKeys> keys, AggregationPlan earlierPlan, AggregationPlan laterPlan, long maxCost) {
+            List<ChangedKeys> keys,
+            AggregationPlan earlierPlan,
+            AggregationPlan laterPlan,
+            long maxCost,
+            ChangedRowsPermit permit) {
         ShardRows shard = inputs.fixSites(target.sites).openShardsOf(target.siteIds);
         List<IntRanges> periods = new ArrayList<>(listPeriods(target.getDates()));
         // The shared selections have all sites and whole periods, which can be far more rows than a read pays for.
@@ -176,7 +185,7 @@ final class Maintenance {
             boolean isShared =
                     canShare && (2 * target.sites.size() >= shard.sites.size() || shard.hasSelectedKeys(keys, period));
             affected.addAll(selectAffectedRows(
-                    keys, isShared ? shard : target, canShare ? period : period.intersect(dates), earlierPlan));
+                    keys, isShared ? shard : target, canShare ? period : period.intersect(dates), earlierPlan, permit));
             table.context()
                     .caches()
                     .verifyGatheredRows(affected.stream()
@@ -188,15 +197,23 @@ final class Maintenance {
 
     /** Returns the target's rows that some keys affect on searchedDates. The source has the target's sites, and maybe others. */
     private List<GatheredBlock> selectAffectedRows(
-            List<ChangedKeys> keys, ShardRows source, IntRanges searchedDates, AggregationPlan plan) {
+            List<ChangedKeys> keys,
+            ShardRows source,
+            IntRanges searchedDates,
+            AggregationPlan plan,
+            ChangedRowsPermit permit) {
         if (format.definition.isAdditive()) {
-            return source.selectKeyParts(keys, searchedDates).stream()
+            List<GatheredBlock> parts = source.selectKeyParts(keys, searchedDates).stream()
                     .map(target::selectOwnSites)
                     .toList();
+            parts.forEach(part -> permit.addRows(part.getRowCount()));
+            return parts;
         }
         Column counted = format.countedColumn;
         GatheredBlock rows = target.selectOwnSites(source.selectKeys(keys, searchedDates));
-        return List.of(cancelRows(counted == null ? rows : target.selectClusters(rows, counted, searchedDates), plan));
+        GatheredBlock affected = counted == null ? rows : target.selectClusters(rows, counted, searchedDates);
+        permit.addRows(affected.getRowCount());
+        return List.of(cancelRows(affected, plan));
     }
 
     /** Aggregates share the selections of a period, whatever their own dates. */

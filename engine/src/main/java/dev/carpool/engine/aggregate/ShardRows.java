@@ -188,16 +188,24 @@ public final class ShardRows {
         });
     }
 
-    /** Returns the net signed rows that lead from other versions, for which {@link #hasChangesFrom} holds, to these. */
-    GatheredBlock getChanges(List<SiteVersion> fromVersions) {
+    /**
+     * Returns the net signed rows that lead from other versions, for which {@link #hasChangesFrom} holds, to these.
+     *
+     * @throws UnsupportedAggregationException if they are too many to gather
+     */
+    public GatheredBlock getChanges(List<SiteVersion> fromVersions) {
         return getSelection(fromVersions, () -> {
             List<GatheredBlock.Part> parts = new ArrayList<>();
+            long rowCount = 0;
             for (int index = 0; index < sites.size(); index++) {
                 SiteSnapshot site = sites.get(index);
                 long fromVersion = fromVersions.get(index).version();
                 TableReplica replica = site.getTable(table.name());
                 if (fromVersion != site.version() && Math.min(fromVersion, site.version()) < replica.getLastVersion()) {
-                    listBlocks(site.siteId(), replica.computeNetRows(table, fromVersion, site.version()), true)
+                    Segment changes = replica.computeNetRows(table, fromVersion, site.version());
+                    rowCount += changes.getRowCount();
+                    caches.verifyGatheredRows(rowCount);
+                    listBlocks(site.siteId(), changes, true)
                             .forEach(stored -> parts.add(new GatheredBlock.Part(
                                     stored.block(),
                                     IntStream.range(0, stored.block().getRowCount())

@@ -18,6 +18,7 @@ import dev.carpool.engine.aggregate.DifferenceScan;
 import dev.carpool.engine.aggregate.Inputs;
 import dev.carpool.engine.memory.DatabaseMemory;
 import dev.carpool.engine.memory.MemoryPool;
+import dev.carpool.engine.scan.ChangedRowsPermit;
 import dev.carpool.engine.scan.ComputeCaches;
 import dev.carpool.engine.scan.ComputeContext;
 import dev.carpool.engine.scan.GroupedRows;
@@ -95,6 +96,9 @@ public final class FragmentEvaluator implements AutoCloseable {
             return Objects.requireNonNull(tables.get(table), () -> "The input lacks table=" + table);
         }
     }
+
+    /** A DuckDB statement over one site, which holds changedRowCount rows decoded while it runs. */
+    private record SiteStatement(long changedRowCount, Consumer<Consumer<ColumnBatch>> body) {}
 
     /** One site's rows of the request's shared aggregate. */
     public record AggregateRowInput(int siteId, SiteRows aggregateRows) {}
@@ -465,15 +469,19 @@ public final class FragmentEvaluator implements AutoCloseable {
             Request request, List<RowInput> rows, List<AggregateRowInput> aggregateRows, RequestTasks tasks) {
         SqlEvaluator sql = new SqlEvaluator(
                 database, new ComputeContext(catalog, aggregator, caches, request.references()), tasks::throwIfStopped);
-        List<Consumer<Consumer<ColumnBatch>>> statements = new ArrayList<>();
+        List<SiteStatement> statements = new ArrayList<>();
         Preaggregation preaggregation = rows.isEmpty() ? null : Preaggregation.find(sql.context(), request.fragment());
-        rows.forEach(input ->
-                statements.add(output -> sql.aggregateRows(request.fragment(), input, preaggregation, output)));
+        rows.forEach(input -> statements.add(new SiteStatement(
+                input.tables().values().stream()
+                        .flatMap(table -> Stream.ofNullable(table.changes()))
+                        .mapToLong(Segment::getRowCount)
+                        .sum(),
+                output -> sql.aggregateRows(request.fragment(), input, preaggregation, output))));
         if (!aggregateRows.isEmpty()) {
             Rollup rollup = Rollup.fromAggregateRows(request.sharedAggregate(), request.fragment(), catalog)
                     .orElseThrow();
-            aggregateRows.forEach(input -> statements.add(
-                    output -> sql.computeAggregateRows(request.sharedAggregate(), rollup, input, output)));
+            aggregateRows.forEach(input -> statements.add(new SiteStatement(
+                    0, output -> sql.computeAggregateRows(request.sharedAggregate(), rollup, input, output))));
         }
         long rowCount = Stream.concat(
                         rows.stream().flatMap(input -> input.tables().values().stream()),
@@ -481,14 +489,16 @@ public final class FragmentEvaluator implements AutoCloseable {
                 .mapToLong(SiteRows::countRows)
                 .sum();
         return tasks
-                .runStage(
-                        statements,
-                        rowCount,
-                        statement -> memoryGuard.call(() -> {
+                .runStage(statements, rowCount, statement -> {
+                    try (ChangedRowsPermit permit = caches.createChangedRowsPermit()) {
+                        permit.addRows(statement.changedRowCount());
+                        return memoryGuard.call(() -> {
                             List<byte[]> chunks = new ArrayList<>();
-                            statement.accept(batch -> chunks.add(tasks.encodeChunk(batch)));
+                            statement.body().accept(batch -> chunks.add(tasks.encodeChunk(batch)));
                             return chunks;
-                        }))
+                        });
+                    }
+                })
                 .stream()
                 .flatMap(List::stream)
                 .toList();

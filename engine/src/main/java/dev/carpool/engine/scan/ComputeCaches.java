@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import java.util.function.ToLongBiFunction;
 
@@ -53,6 +54,7 @@ public final class ComputeCaches implements ColumnAggregator.CacheFactory {
 
     private final Cache<Object, ShardRows> shardRows = Caffeine.newBuilder()
             .maximumSize(MAX_SHARD_ROWS_COUNT)
+            .softValues()
             .expireAfterWrite(TEMPORARY_IDLE_TIMEOUT)
             .scheduler(Scheduler.systemScheduler())
             .executor(Runnable::run)
@@ -66,6 +68,7 @@ public final class ComputeCaches implements ColumnAggregator.CacheFactory {
 
     private final MemoryPool memory;
     private final CodeIndexCache indexes;
+    private final Semaphore largeTasks = new Semaphore(1, true);
 
     @GuardedBy("this")
     private Set<Long> heldSegmentIds = Set.of();
@@ -141,9 +144,19 @@ public final class ComputeCaches implements ColumnAggregator.CacheFactory {
 
     /** Throws {@link UnsupportedAggregationException} if gathering some rows would take too much of the pool. */
     public void verifyGatheredRows(long rowCount) {
-        if (rowCount * GatheredBlock.ESTIMATED_ROW_BYTES > memory.getCapacityBytes() / 8) {
+        if (rowCount > getMaxGatheredRowCount()) {
             throw new UnsupportedAggregationException("A change affects too many rows: rowCount=" + rowCount);
         }
+    }
+
+    /** Returns a permit with which the tasks of all cores together hold at most twice the rows of the largest. */
+    public ChangedRowsPermit createChangedRowsPermit() {
+        return new ChangedRowsPermit(
+                largeTasks, getMaxGatheredRowCount() / Runtime.getRuntime().availableProcessors());
+    }
+
+    private long getMaxGatheredRowCount() {
+        return memory.getCapacityBytes() / 8 / GatheredBlock.ESTIMATED_ROW_BYTES;
     }
 
     /** Returns one instance for equal snapshots of a table, so that their users share its selections. */

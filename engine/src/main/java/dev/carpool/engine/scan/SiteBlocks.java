@@ -5,6 +5,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.engine.compute.SiteRows;
+import dev.carpool.engine.memory.DecodingLimiter;
 import dev.carpool.storage.columnar.Aggregation;
 import dev.carpool.storage.columnar.AggregationPlan;
 import dev.carpool.storage.columnar.BlockLayout;
@@ -120,7 +121,8 @@ public final class SiteBlocks {
                 caches.temporary,
                 new DigestsKey(changeSegment.getId()),
                 Digests.class,
-                () -> computeDigests(changeSegment));
+                () -> DecodingLimiter.PROCESS.call(
+                        changeSegment.getDecodedBytes(), () -> computeDigests(changeSegment)));
         DateRuns runs = changeSegment.getDateRuns(0);
         List<Split> splits = new ArrayList<>();
         IntRanges patchedDates = IntRanges.EMPTY;

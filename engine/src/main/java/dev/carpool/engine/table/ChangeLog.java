@@ -3,6 +3,7 @@ package dev.carpool.engine.table;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.engine.memory.DecodingLimiter;
 import dev.carpool.storage.columnar.DateRuns;
 import dev.carpool.storage.replica.HistoryTable;
 import dev.carpool.storage.segment.ColumnBatches;
@@ -94,11 +95,15 @@ public record ChangeLog(Map<String, Long> startVersions, List<Segment> chunks) {
         List<String> columnNames = startVersions.keySet().stream().sorted().toList();
         List<Segment> retained = new ArrayList<>();
         for (Segment chunk : chunks) {
-            long rowCount = ColumnBatches.countRows(selectRows(chunk, table, List.of(), selector));
+            long rowCount = DecodingLimiter.PROCESS.call(
+                    chunk.getDecodedBytes(),
+                    () -> ColumnBatches.countRows(selectRows(chunk, table, List.of(), selector)));
             if (rowCount == chunk.getRowCount()) {
                 retained.add(chunk);
             } else if (rowCount > 0) {
-                retained.add(createChunk(table, columnNames, selectRows(chunk, table, columnNames, selector)));
+                retained.add(DecodingLimiter.PROCESS.call(
+                        chunk.getDecodedBytes(),
+                        () -> createChunk(table, columnNames, selectRows(chunk, table, columnNames, selector))));
             }
         }
         return new ChangeLog(startVersions, List.copyOf(retained)).withStartVersion(startVersion);

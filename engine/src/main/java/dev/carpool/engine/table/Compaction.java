@@ -3,6 +3,7 @@ package dev.carpool.engine.table;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.engine.memory.DecodingLimiter;
 import dev.carpool.storage.columnar.DateRuns;
 import dev.carpool.storage.segment.Segment;
 import dev.carpool.storage.segment.SegmentWriter;
@@ -92,7 +93,13 @@ public final class Compaction {
         }
         return parts.stream()
                 .map(dates -> segment.createSuccessor(
-                        dates, version, parts.size() == 1 ? rows : selectDates(table, rows, dates)))
+                        dates,
+                        version,
+                        parts.size() == 1
+                                ? rows
+                                : DecodingLimiter.PROCESS.call(
+                                        TableReplica.estimateDecodedBytes(rows),
+                                        () -> selectDates(table, rows, dates))))
                 .toList();
     }
 

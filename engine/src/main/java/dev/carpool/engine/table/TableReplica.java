@@ -6,6 +6,7 @@ import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.engine.compute.FragmentEvaluator;
 import dev.carpool.engine.compute.SiteRows;
+import dev.carpool.engine.memory.DecodingLimiter;
 import dev.carpool.storage.segment.ColumnBatches;
 import dev.carpool.storage.segment.Segment;
 import dev.carpool.storage.segment.SegmentWriter;
@@ -17,10 +18,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -37,18 +38,16 @@ import java.util.stream.Stream;
 public final class TableReplica {
     public static final TableReplica EMPTY = new TableReplica(List.of(), ChangeLog.EMPTY, 0);
 
-    private static final int MAX_CACHED_VERSIONS = 8;
-
     private final List<ColumnSegment> segments;
     private final List<Segment> segmentRows;
     private final ChangeLog log;
     private final long lastVersion;
     private final List<SegmentGroup> groups;
-    private final Map<Long, Optional<Segment>> changesByVersion = new ConcurrentHashMap<>();
+    private final SoftCache<Long, Optional<Segment>> changesByVersion = new SoftCache<>();
     /** The changes to old versions that the replica before the last append had computed or used. Outages keep those in use. */
-    private final Map<Long, Optional<Segment>> inheritedChanges = new ConcurrentHashMap<>();
+    private final SoftCache<Long, Optional<Segment>> inheritedChanges = new SoftCache<>();
 
-    private final Map<List<Long>, Segment> differencesByVersions = new ConcurrentHashMap<>();
+    private final SoftCache<List<Long>, Segment> differencesByVersions = new SoftCache<>();
 
     /** The segments that have the same columns. */
     private record SegmentGroup(
@@ -128,10 +127,13 @@ public final class TableReplica {
         if (log.chunks().isEmpty()) {
             return Optional.empty();
         }
-        clearIfFull(changesByVersion);
-        return changesByVersion.computeIfAbsent(
-                Math.min(version, lastVersion),
-                key -> inheritedChanges.containsKey(key) ? inheritedChanges.get(key) : computeChanges(table, version));
+        long key = Math.min(version, lastVersion);
+        return changesByVersion.getOrCompute(
+                key,
+                () -> Objects.requireNonNullElseGet(
+                        inheritedChanges.findValue(key),
+                        () -> DecodingLimiter.PROCESS.call(
+                                log.getDecodedBytes(), () -> computeChanges(table, version))));
     }
 
     /** Returns the rows of a segment at a version at which it is readable. */
@@ -140,27 +142,30 @@ public final class TableReplica {
         return findChanges(table, version)
                 .filter(changes -> IntStream.range(0, changes.getBlockCount())
                         .anyMatch(block -> changes.getDateRuns(block).countRows(segment.getDates()) > 0))
-                .map(changes -> {
-                    SegmentWriter writer = new SegmentWriter(base.getColumns(), table);
-                    FragmentEvaluator.applyChanges(base, changes, segment.getDates(), writer::add);
-                    return writer.finish();
-                })
+                .map(changes ->
+                        DecodingLimiter.PROCESS.call(changes.getDecodedBytes() + estimateDecodedBytes(base), () -> {
+                            SegmentWriter writer = new SegmentWriter(base.getColumns(), table);
+                            FragmentEvaluator.applyChanges(base, changes, segment.getDates(), writer::add);
+                            return writer.finish();
+                        }))
                 .orElse(base);
     }
 
     /** Throws DATA_CORRUPTED if the log removes a row that its segment does not have. */
     public void verifyChanges(TableSchema table, long version) {
         findChanges(table, version)
-                .ifPresent(changes -> segments.forEach(segment ->
-                        FragmentEvaluator.applyChanges(segment.getRows(), changes, segment.getDates(), _ -> {})));
+                .ifPresent(changes -> segments.forEach(segment -> DecodingLimiter.PROCESS.call(
+                        changes.getDecodedBytes() + estimateDecodedBytes(segment.getRows()), () -> {
+                            FragmentEvaluator.applyChanges(segment.getRows(), changes, segment.getDates(), _ -> {});
+                            return true;
+                        })));
     }
 
     /** Returns the signed rows between two versions, in either direction, with the columns that the log has for both. */
     public Segment getDifference(TableSchema table, long fromVersion, long toVersion) {
-        clearIfFull(differencesByVersions);
-        return differencesByVersions.computeIfAbsent(
+        return differencesByVersions.getOrCompute(
                 List.of(fromVersion, toVersion),
-                _ -> createDifference(
+                () -> createDifference(
                         table, log.startVersions().keySet().stream().sorted().toList(), fromVersion, toVersion));
     }
 
@@ -256,11 +261,14 @@ public final class TableReplica {
     }
 
     private Segment createDifference(TableSchema table, List<String> names, long fromVersion, long toVersion) {
-        return createChanges(
-                table,
-                names,
-                selectNetRows(table, names, (version, _) -> ChangeLog.getSign(version, fromVersion, toVersion)).stream()
-                        .toList());
+        return DecodingLimiter.PROCESS.call(
+                log.getDecodedBytes(),
+                () -> createChanges(
+                        table,
+                        names,
+                        selectNetRows(table, names, (version, _) -> ChangeLog.getSign(version, fromVersion, toVersion))
+                                .stream()
+                                .toList()));
     }
 
     private Optional<Segment> computeChanges(TableSchema table, long version) {
@@ -292,9 +300,11 @@ public final class TableReplica {
     private Optional<ColumnBatch> selectNetRows(TableSchema table, List<String> names, ChangeLog.RowSelector selector) {
         return Optional.of(ColumnBatches.concatenate(log.selectRows(table, names, selector)))
                 .filter(rows -> rows.rowCount() > 0)
-                .map(rows -> TableRows.cancelRows(new ColumnBatch(
-                        rows.rowCount(),
-                        rows.columns().subList(1, rows.columns().size()))))
+                .map(rows -> TableRows.cancelRows(
+                        new ColumnBatch(
+                                rows.rowCount(),
+                                rows.columns().subList(1, rows.columns().size())),
+                        TableRows.getColumns(table, names)))
                 .filter(rows -> rows.rowCount() > 0);
     }
 
@@ -334,9 +344,9 @@ public final class TableReplica {
         return segments.map(ColumnSegment::getDates).reduce(IntRanges.EMPTY, IntRanges::union);
     }
 
-    private static void clearIfFull(Map<?, ?> cache) {
-        if (cache.size() > MAX_CACHED_VERSIONS) {
-            cache.clear();
-        }
+    /** Counts the stored size for text, since {@link Segment#getDecodedBytes} would decode it. */
+    static long estimateDecodedBytes(Segment rows) {
+        return Long.BYTES * rows.getRowCount() * rows.getColumns().size()
+                + rows.getBytes().byteSize();
     }
 }

@@ -4,16 +4,14 @@ import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.storage.columnar.ValueDictionary;
+import dev.carpool.storage.segment.RowIndex;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,25 +39,27 @@ public final class TableRows {
         return new ColumnVector.Longs(new long[rowCount], nulls);
     }
 
-    /** Cancels the insertions and removals of equal rows. The first column is the weight. */
-    static ColumnBatch cancelRows(ColumnBatch signedRows) {
+    /** Cancels the insertions and removals of equal rows. The weight precedes the columns. */
+    static ColumnBatch cancelRows(ColumnBatch signedRows, List<Column> columns) {
         ColumnVector.Longs weightVector =
                 (ColumnVector.Longs) signedRows.columns().getFirst();
         long[] weights = new long[signedRows.rowCount()];
         Arrays.setAll(weights, weightVector::get);
-        Map<RowKey, Integer> removalRows = new HashMap<>();
-        for (int row = 0; row < weights.length; row++) {
-            if (weights[row] < 0) {
-                removalRows.putIfAbsent(new RowKey(signedRows, row), row);
-            }
-        }
-        if (removalRows.isEmpty()) {
+        if (Arrays.stream(weights).allMatch(weight -> weight > 0)) {
             return signedRows;
         }
+        int[] firstRows = new RowIndex(
+                        columns.stream().map(Column::type).toList(),
+                        new ColumnBatch(weights.length, signedRows.columns().subList(1, 1 + columns.size())))
+                .getFirstRows();
+        // Equal rows without a removal keep their own weights.
+        BitSet removedRows = new BitSet();
+        IntStream.range(0, weights.length)
+                .filter(row -> weights[row] < 0)
+                .forEach(row -> removedRows.set(firstRows[row]));
         for (int row = 0; row < weights.length; row++) {
-            int targetRow = removalRows.getOrDefault(new RowKey(signedRows, row), row);
-            if (targetRow != row) {
-                weights[targetRow] += weights[row];
+            if (firstRows[row] != row && removedRows.get(firstRows[row])) {
+                weights[firstRows[row]] += weights[row];
                 weights[row] = 0;
             }
         }
@@ -69,31 +69,5 @@ public final class TableRows {
                 .selectRows(IntStream.range(0, weights.length)
                         .filter(row -> weights[row] != 0)
                         .toArray());
-    }
-
-    /** Compares rows of one batch by all columns but the first. */
-    private record RowKey(ColumnBatch batch, int row) {
-        @Override
-        public boolean equals(@Nullable Object other) {
-            return other instanceof RowKey(ColumnBatch _, int otherRow)
-                    && batch.columns().stream().skip(1).allMatch(vector -> switch (vector) {
-                        case ColumnVector.Longs longs ->
-                            longs.get(row) == longs.get(otherRow) && longs.isNull(row) == longs.isNull(otherRow);
-                        case ColumnVector.Texts texts -> Objects.equals(texts.get(row), texts.get(otherRow));
-                    });
-        }
-
-        @Override
-        public int hashCode() {
-            int hash = 0;
-            for (int index = 1; index < batch.columns().size(); index++) {
-                hash = 1_000_003 * hash
-                        + switch (batch.columns().get(index)) {
-                            case ColumnVector.Longs longs -> Long.hashCode(longs.get(row));
-                            case ColumnVector.Texts texts -> Objects.hashCode(texts.get(row));
-                        };
-            }
-            return hash;
-        }
     }
 }

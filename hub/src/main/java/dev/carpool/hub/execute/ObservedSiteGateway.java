@@ -50,9 +50,10 @@ public final class ObservedSiteGateway implements SiteGateway {
             long fromVersion,
             long toVersion,
             Map<String, List<String>> changeColumns,
-            List<Long> queryIds) {
+            List<Long> queryIds,
+            LongPredicate shouldDownload) {
         CompletableFuture<SiteAdvance> future =
-                delegate.advance(siteId, fromVersion, toVersion, changeColumns, queryIds);
+                delegate.advance(siteId, fromVersion, toVersion, changeColumns, queryIds, shouldDownload);
         var _ = future.thenAccept(advance -> recordConfirmation(siteId, advance.completeAtNanos()));
         return future;
     }

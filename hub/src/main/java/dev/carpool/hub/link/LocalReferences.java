@@ -96,14 +96,17 @@ final class LocalReferences {
         }
     }
 
-    void storeCopy() {
+    /** Returns false if it has failed. */
+    boolean storeCopy() {
         ReferenceCopy current = copy;
         try {
             if (current != null && hasTables) {
                 files.storeCopy(current);
             }
+            return true;
         } catch (IOException | CarpoolException e) {
             LOG.warn("Cannot store the reference tables: {}", e.toString());
+            return false;
         }
     }
 

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A request to a site, with the part of its payload that has arrived. It outlives connections. Its channel guards it. */
 final class PendingRequest {
+    private static final int MAX_UNRESERVED_DIFF_BYTES = 1 << 20;
+
     private final SiteRequest request;
     private final WorkOwner owner = WorkOwner.getCurrent();
     private final LongPredicate shouldDownload;
@@ -112,9 +114,14 @@ final class PendingRequest {
         return download;
     }
 
-    /** Reserves heap for a bulk download until the response completes. Deltas and single segments never wait. */
+    /**
+     * Reserves heap for a download until the response completes. Small ones never wait, and nor does an advance, whose
+     * requester has approved its size.
+     */
     boolean tryReserveMemory(MemoryPool memory, long byteCount) {
-        if (!isMemoryReserved && !isDelta() && byteCount > SiteReply.SEGMENT_BYTES) {
+        if (!isMemoryReserved
+                && !(request instanceof Advance)
+                && byteCount > (isDelta() ? MAX_UNRESERVED_DIFF_BYTES : SiteReply.SEGMENT_BYTES)) {
             MemoryPool.Reservation reservation =
                     memory.tryReserve(MemoryPool.Purpose.DOWNLOAD, byteCount).orElse(null);
             if (reservation == null) {

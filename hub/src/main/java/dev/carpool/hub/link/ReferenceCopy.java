@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -189,14 +190,6 @@ final class ReferenceCopy {
                 merges.selectFrom(fromVersion));
     }
 
-    /** Like {@link #exportReport} without a confirmation, but throws if the history is too large. */
-    ChangeReport exportHistory(long fromVersion, long laterVersion) {
-        long oldestVersion = baseVersion;
-        Export export = exportTables(
-                fromVersion, fromVersion < oldestVersion ? oldestVersion : 0, laterVersion, MAX_EXPORT_BYTES);
-        return new ChangeReport(0, 0, export.baseVersion(), layout, export.tables(), merges.selectFrom(fromVersion));
-    }
-
     /** Returns a complete copy at a readable version, without earlier or later changes. */
     ChangeReport exportSnapshot(long version, long latestCommitVersion, long omittedAgeMs) {
         Export export = exportTables(0, version, version, MAX_EXPORT_BYTES);
@@ -223,33 +216,43 @@ final class ReferenceCopy {
     }
 
     private Export exportTables(long fromVersion, long copyVersion, long laterVersion, long maxBytes) {
-        List<TableReport> reports = new ArrayList<>();
+        Map<String, TableReport> reports = new LinkedHashMap<>();
         AtomicLong byteCount = new AtomicLong();
+        exportChunks(fromVersion, copyVersion, laterVersion, (table, chunk) -> {
+            if (byteCount.addAndGet(chunk.length) > maxBytes) {
+                throw new CarpoolException(
+                        ErrorCode.PROGRAM_LIMIT_EXCEEDED,
+                        "The compressed reference tables exceed %d MiB. Give the hubs a larger heap"
+                                .formatted(maxBytes >> 20));
+            }
+            reports.computeIfAbsent(table, _ -> new TableReport(table, IntRanges.ALL, new ArrayList<>()))
+                    .chunks()
+                    .add(chunk);
+        });
+        return new Export(copyVersion, List.copyOf(reports.values()));
+    }
+
+    /**
+     * Streams signed rows up to laterVersion, with their table's name. They are neither grouped nor sorted, so the memory
+     * that this needs does not grow with the history.
+     *
+     * @param copyVersion the version of the complete copy that precedes the changes, or 0 for the changes after fromVersion
+     */
+    void exportChunks(long fromVersion, long copyVersion, long laterVersion, BiConsumer<String, byte[]> consumer) {
         if (copyVersion != 0 || getNextChangeVersion(fromVersion) <= laterVersion) {
-            tables.forEach((name, table) -> {
-                String signedSql = copyVersion == 0
-                        ? table.getChangesSql(fromVersion, laterVersion)
-                        : HistoryTable.getCopySql(
-                                table.getSnapshotSql(copyVersion),
-                                copyVersion,
-                                table.getChangesSql(copyVersion, laterVersion));
-                List<byte[]> chunks = new ArrayList<>();
-                HistoryTable.exportNetChanges(
-                        database, signedSql, catalog.getTable(name).columns(), Compression.FAST, chunk -> {
-                            if (byteCount.addAndGet(chunk.length) > maxBytes) {
-                                throw new CarpoolException(
-                                        ErrorCode.PROGRAM_LIMIT_EXCEEDED,
-                                        "The compressed reference tables exceed %d MiB. Give the hubs a larger heap"
-                                                .formatted(maxBytes >> 20));
-                            }
-                            chunks.add(chunk);
-                        });
-                if (!chunks.isEmpty()) {
-                    reports.add(new TableReport(name, IntRanges.ALL, chunks));
-                }
-            });
+            tables.forEach((name, table) -> HistoryTable.exportRows(
+                    database,
+                    "FROM "
+                            + (copyVersion == 0
+                                    ? table.getChangesSql(fromVersion, laterVersion)
+                                    : HistoryTable.getCopySql(
+                                            table.getSnapshotSql(copyVersion),
+                                            copyVersion,
+                                            table.getChangesSql(copyVersion, laterVersion))),
+                    catalog.getTable(name).columns(),
+                    Compression.FAST,
+                    chunk -> consumer.accept(name, chunk)));
         }
-        return new Export(copyVersion, reports);
     }
 
     /**
@@ -266,16 +269,15 @@ final class ReferenceCopy {
     }
 
     private void addChangeVersions(Connection connection, String table, long newToVersion) throws SQLException {
-        String changesSql = getTable(table).getChangesSql(Math.max(toVersion, baseVersion), newToVersion);
         for (Map.Entry<ReferenceProjection, NavigableSet<Long>> entry : changeVersions.entrySet()) {
             if (entry.getKey().table().equals(table)) {
-                String netSql =
-                        HistoryTable.getNetChangesSql(changesSql, entry.getKey().getColumnSchemas(catalog));
                 entry.getValue()
-                        .addAll(Database.query(
-                                connection,
-                                "SELECT DISTINCT \"$version\" FROM (" + netSql + ")",
-                                row -> row.getLong(1)));
+                        .addAll(getTable(table)
+                                .listChangeVersions(
+                                        connection,
+                                        entry.getKey().getColumnSchemas(catalog),
+                                        Math.max(toVersion, baseVersion),
+                                        newToVersion));
             }
         }
     }

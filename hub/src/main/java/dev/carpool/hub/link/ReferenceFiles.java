@@ -1,14 +1,13 @@
 package dev.carpool.hub.link;
 
-import com.fasterxml.jackson.core.JsonGenerator;
-import dev.carpool.core.CarpoolException;
 import dev.carpool.core.DurableFiles;
-import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.storage.replica.HistoryTable;
 import dev.carpool.transport.protocol.ChangeReport;
+import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -29,30 +28,32 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Stores a hub's {@link ReferenceCopy} in two files, each replaced atomically: a complete copy, and the changes since.
- * The files hold no confirmation, so a restored copy counts as stale until site 0 has confirmed a version again.
+ * Stores a hub's {@link ReferenceCopy} in a file of {@link ReferenceRecords}: a complete copy, and the changes appended
+ * since. It holds no confirmation, so a restored copy counts as stale until site 0 has confirmed a version again.
  */
 final class ReferenceFiles {
     private static final Logger LOG = LoggerFactory.getLogger(ReferenceFiles.class);
 
+    private static final int FORMAT_VERSION = 4;
+
     /** The earlier versions have no merges. */
-    private static final int FORMAT_VERSION = 3;
+    private static final int LAST_JSON_FORMAT_VERSION = 3;
 
     /** It may have kept the wrong one of 0 and -0 in a table without a key. */
     private static final int FIRST_FORMAT_VERSION = 1;
 
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
-    private static final int MAX_CHANGES_BYTES = 64 << 10;
+    private static final int MIN_APPENDED_BYTES = 64 << 10;
 
     private final Path copyFile;
     private final Path changesFile;
     private @Nullable ReferenceCopy storedCopy;
-    private @Nullable ReferenceCopy oversizedCopy;
-    private long copyVersion;
+
+    private long copyBytes;
     private long storedVersion;
 
     /**
-     * The content of one file.
+     * A complete copy, or changes.
      *
      * @param fromVersion 0 for a complete copy
      * @param baseChangeVersions for a complete copy, those of {@link ReferenceCopy#getBaseChangeVersions}
@@ -65,8 +66,89 @@ final class ReferenceFiles {
         changesFile = directory.resolve("changes");
     }
 
-    /** Returns nothing, or the complete copy and then its changes if they continue it. */
+    /** Returns nothing, or the complete copy and then any changes that continue it. */
     List<Part> readParts(Catalog catalog) {
+        try (DataInputStream input = new DataInputStream(Files.newInputStream(copyFile))) {
+            if (input.readInt() == FORMAT_VERSION) {
+                return ReferenceRecords.readCopy(copyFile, Integer.BYTES).stream()
+                        .toList();
+            }
+        } catch (NoSuchFileException _) {
+            return List.of();
+        } catch (IOException e) {
+            LOG.warn("Ignoring the stored reference tables in {}: {}", copyFile, e.toString());
+            return List.of();
+        }
+        return readJsonParts(catalog);
+    }
+
+    /** Writes what the file lacks. It is written anew once the appended changes have doubled it. */
+    synchronized void storeCopy(ReferenceCopy copy) throws IOException {
+        long toVersion = copy.getToVersion();
+        long baseVersion = copy.getBaseVersion();
+        boolean isContinued = copy.equals(storedCopy) && storedVersion >= baseVersion;
+        if (isContinued && toVersion == storedVersion) {
+            return;
+        }
+        // After a failure, the file may end in an incomplete record.
+        storedCopy = null;
+        if (isContinued && Files.exists(copyFile) && Files.size(copyFile) <= 2 * copyBytes + MIN_APPENDED_BYTES) {
+            writeRecords(copyFile, copy, storedVersion, 0, toVersion);
+        } else {
+            Path temporaryFile = DurableFiles.createDirectories(Objects.requireNonNull(copyFile.getParent()))
+                    .resolve(copyFile.getFileName() + ".new");
+            try {
+                Files.write(
+                        temporaryFile,
+                        ByteBuffer.allocate(Integer.BYTES)
+                                .putInt(FORMAT_VERSION)
+                                .array());
+                writeRecords(temporaryFile, copy, 0, baseVersion, toVersion);
+                Files.move(temporaryFile, copyFile, StandardCopyOption.ATOMIC_MOVE);
+            } finally {
+                Files.deleteIfExists(temporaryFile);
+            }
+            DurableFiles.syncParentDirectory(copyFile);
+            Files.deleteIfExists(changesFile);
+            copyBytes = Files.size(copyFile);
+        }
+        storedCopy = copy;
+        storedVersion = toVersion;
+    }
+
+    /** Appends and syncs a complete copy at baseVersion with its changes or, if that is 0, those after fromVersion. */
+    private static void writeRecords(Path file, ReferenceCopy copy, long fromVersion, long baseVersion, long toVersion)
+            throws IOException {
+        try (FileOutputStream stream = new FileOutputStream(file.toFile(), true)) {
+            DataOutputStream output = new DataOutputStream(new BufferedOutputStream(stream));
+            copy.exportChunks(fromVersion, baseVersion, toVersion, (table, chunk) -> {
+                try {
+                    ReferenceRecords.writeChunk(output, table, chunk);
+                } catch (IOException e) {
+                    throw DurableFiles.translate(e, file);
+                }
+            });
+            ReferenceRecords.writeCommit(
+                    output,
+                    new Part(
+                            copy.getIncarnation(),
+                            fromVersion,
+                            toVersion,
+                            baseVersion == 0 ? List.of() : copy.getBaseChangeVersions(baseVersion),
+                            new ChangeReport(
+                                    0,
+                                    0,
+                                    baseVersion,
+                                    baseVersion == 0 ? null : copy.getLayout(),
+                                    List.of(),
+                                    copy.getMerges().selectFrom(fromVersion))));
+            output.flush();
+            stream.getFD().sync();
+        }
+    }
+
+    /** Up to {@link #LAST_JSON_FORMAT_VERSION}, the copy and its changes have one file each. */
+    private List<Part> readJsonParts(Catalog catalog) {
         boolean hasKeylessFloats = catalog.tables().stream()
                 .anyMatch(table ->
                         table.isReference() && table.primaryKey().isEmpty() && HistoryTable.hasFloats(table.columns()));
@@ -82,62 +164,7 @@ final class ReferenceFiles {
                 .toList();
     }
 
-    /** Writes what the files lack. */
-    synchronized void storeCopy(ReferenceCopy copy) throws IOException {
-        long toVersion = copy.getToVersion();
-        boolean isContinued = copy.equals(storedCopy);
-        if ((isContinued && toVersion == storedVersion) || copy.equals(oversizedCopy)) {
-            return;
-        }
-        ChangeReport report;
-        try {
-            // A copy without history must not replace files that have the version of an offline site.
-            report = copy.exportHistory(isContinued ? copyVersion : 0, toVersion);
-        } catch (CarpoolException e) {
-            oversizedCopy = e.getCode() == ErrorCode.PROGRAM_LIMIT_EXCEEDED ? copy : null;
-            throw e;
-        }
-        storedCopy = null;
-        if (report.baseVersion() != 0) {
-            writePart(
-                    copyFile,
-                    new Part(
-                            copy.getIncarnation(),
-                            0,
-                            toVersion,
-                            copy.getBaseChangeVersions(report.baseVersion()),
-                            report));
-            copyVersion = toVersion;
-        } else if (writePart(changesFile, new Part(copy.getIncarnation(), copyVersion, toVersion, List.of(), report))
-                > MAX_CHANGES_BYTES) {
-            copyVersion = 0;
-        }
-        storedCopy = copy;
-        storedVersion = toVersion;
-    }
-
-    /** A file is the format version, a CRC-32C and JSON. It is streamed, since a copy can be large. Returns its size. */
-    private static long writePart(Path file, Part part) throws IOException {
-        Path temporaryFile = DurableFiles.createDirectories(Objects.requireNonNull(file.getParent()))
-                .resolve(file.getFileName() + ".new");
-        CRC32C checksum = new CRC32C();
-        Json.MAPPER.writeValue(new CheckedOutputStream(OutputStream.nullOutputStream(), checksum), part);
-        try (FileOutputStream stream = new FileOutputStream(temporaryFile.toFile())) {
-            stream.write(ByteBuffer.allocate(HEADER_BYTES)
-                    .putInt(FORMAT_VERSION)
-                    .putInt((int) checksum.getValue())
-                    .array());
-            Json.MAPPER
-                    .writer()
-                    .without(JsonGenerator.Feature.AUTO_CLOSE_TARGET)
-                    .writeValue(stream, part);
-            stream.getFD().sync();
-        }
-        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-        DurableFiles.syncParentDirectory(file);
-        return Files.size(file);
-    }
-
+    /** Such a file is the format version, a CRC-32C and JSON. */
     private static Optional<Part> readPart(Path file, int minFormatVersion) {
         try (DataInputStream verified = new DataInputStream(Files.newInputStream(file));
                 InputStream content = Files.newInputStream(file)) {
@@ -146,7 +173,7 @@ final class ReferenceFiles {
             CRC32C checksum = new CRC32C();
             verified.transferTo(new CheckedOutputStream(OutputStream.nullOutputStream(), checksum));
             if (formatVersion < minFormatVersion
-                    || formatVersion > FORMAT_VERSION
+                    || formatVersion > LAST_JSON_FORMAT_VERSION
                     || expectedChecksum != (int) checksum.getValue()) {
                 throw new IOException("It fails its checksum, or does not have format_version=" + FORMAT_VERSION);
             }

@@ -155,7 +155,8 @@ final class RemoteSiteGateway implements SiteGateway {
             long fromVersion,
             long toVersion,
             Map<String, List<String>> changeColumns,
-            List<Long> queryIds) {
+            List<Long> queryIds,
+            LongPredicate shouldDownload) {
         if (fromVersion > toVersion) {
             throw new IllegalArgumentException(
                     "fromVersion=%d is after toVersion=%d".formatted(fromVersion, toVersion));
@@ -165,7 +166,7 @@ final class RemoteSiteGateway implements SiteGateway {
         changeColumns.forEach((table, names) -> columns.put(table, List.copyOf(names)));
         SiteRequest request = new SiteRequest.Advance(fromVersion, toVersion, columns, List.copyOf(queryIds));
         CompletableFuture<SiteConnections.ConfirmedReport> confirmed =
-                sites.requestConfirmation(siteId, request, toVersion);
+                sites.requestConfirmation(siteId, request, toVersion, shouldDownload);
         CompletableFuture<SiteAdvance> result = confirmed.thenApply(confirmation -> new SiteAdvance(
                 confirmation.incarnation(),
                 confirmation.report().latestCommitVersion(),

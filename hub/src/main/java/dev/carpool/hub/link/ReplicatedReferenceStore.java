@@ -325,13 +325,18 @@ final class ReplicatedReferenceStore implements ReferenceStore {
                 ReferenceLayout.getColumns(current.getCatalog()),
                 List.of());
         try {
-            return Optional.of(sites.requestConfirmation(REFERENCE_SITE_ID, request, version)
+            return Optional.of(sites.requestConfirmation(
+                                    REFERENCE_SITE_ID,
+                                    request,
+                                    version,
+                                    byteCount -> byteCount <= ReferenceCopy.MAX_TRANSFER_BYTES)
                             .join())
                     .filter(confirmation -> confirmation.incarnation() == current.getIncarnation()
                             && current.getLayout().equals(confirmation.report().layout()));
         } catch (CompletionException e) {
-            // A new copy replaces changes that are too many for site 0's memory.
-            if (!EvaluationErrors.dependsOnInput(CarpoolException.from(e))) {
+            // A new copy replaces changes that are too many for the memory of site 0 or of this hub.
+            CarpoolException error = CarpoolException.from(e);
+            if (!(error instanceof TransferDeclinedException) && !EvaluationErrors.dependsOnInput(error)) {
                 rethrowUnless(ErrorCode.SNAPSHOT_TOO_OLD, e);
             }
             return Optional.empty();

@@ -182,7 +182,12 @@ final class SiteConnections implements ConnectionListener {
 
     /** Submits a request whose payload is a {@link ChangeReport}. */
     CompletableFuture<ConfirmedReport> requestConfirmation(int siteId, SiteRequest request, long toVersion) {
-        return submitRequest(siteId, request, response -> {
+        return requestConfirmation(siteId, request, toVersion, _ -> true);
+    }
+
+    CompletableFuture<ConfirmedReport> requestConfirmation(
+            int siteId, SiteRequest request, long toVersion, LongPredicate shouldDownload) {
+        return submitRequest(siteId, request, shouldDownload, response -> {
             ChangeStreamReader stream = response.changeStream();
             ChangeReport report = stream == null
                     ? ChangeReport.decode(response.payload(), catalog, toVersion)

@@ -57,9 +57,25 @@ public interface SiteGateway {
      *
      * @param fromVersion equal to toVersion to close only
      * @param changeColumns the tables whose changed rows are transferred, each with the columns to transfer
+     * @param shouldDownload gets the size of a large reply. If it declines, the result fails with {@link TransferDeclinedException}.
      */
     CompletableFuture<SiteAdvance> advance(
-            int siteId, long fromVersion, long toVersion, Map<String, List<String>> changeColumns, List<Long> queryIds);
+            int siteId,
+            long fromVersion,
+            long toVersion,
+            Map<String, List<String>> changeColumns,
+            List<Long> queryIds,
+            LongPredicate shouldDownload);
+
+    /** Advances a site, and accepts a reply of any size. */
+    default CompletableFuture<SiteAdvance> advance(
+            int siteId,
+            long fromVersion,
+            long toVersion,
+            Map<String, List<String>> changeColumns,
+            List<Long> queryIds) {
+        return advance(siteId, fromVersion, toVersion, changeColumns, queryIds, _ -> true);
+    }
 
     /**
      * Transfers an aggregate of one site. The site first reads the reference columns that it lacks. It fails

@@ -93,7 +93,9 @@ public final class SiteLinks implements AutoCloseable {
                 });
         handlers.addListener(sites);
         PeriodicTasks.scheduleTask(timer, sites::checkTimeouts, 0, TIMEOUT_CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
-        PeriodicTasks.scheduleTask(timer, localReferences::storeCopy, 1, 1, TimeUnit.SECONDS);
+        RetryBackoff storeBackoff = new RetryBackoff(System::nanoTime);
+        PeriodicTasks.scheduleTask(
+                timer, () -> storeBackoff.runIfDue(localReferences::storeCopy), 1, 1, TimeUnit.SECONDS);
         PeriodicTasks.scheduleTask(timer, this::flushHighWaterMarks, 1, 1, TimeUnit.SECONDS);
         PeriodicTasks.scheduleTask(
                 timer, () -> markExchange.copyPeerMarks(sites::refreshHighWaterMark), 1, 1, TimeUnit.SECONDS);

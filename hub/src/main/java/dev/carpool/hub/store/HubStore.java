@@ -78,6 +78,7 @@ public final class HubStore implements AggregateStore, AutoCloseable {
     private final ReadHedger hedger;
     private final ReaderFactory readerFactory;
     private final HeldVersions heldVersions = new HeldVersions();
+    private final LatestTaskRunner aggregateAdvances = new LatestTaskRunner();
     private final CheckpointReader checkpoints;
     private final HubUseTracker useTracker;
     private final long startNanos;
@@ -225,7 +226,12 @@ public final class HubStore implements AggregateStore, AutoCloseable {
                         && siteIds.contains(site.siteId)
                         && site.getState().headVersion() != 0)
                 .map(site -> site.confirmVersion(version, List.of())
-                        .thenCompose(state -> services.workers().submit(0, () -> prepareChanges(state, version)))
+                        .thenCompose(state -> services.workers()
+                                .submit(
+                                        0,
+                                        () -> state.headVersion()
+                                                        == site.getState().headVersion()
+                                                && prepareChanges(state, version)))
                         .exceptionally(_ -> false))
                 .toArray(CompletableFuture<?>[]::new));
         CompletableFuture<?> prefetched = services.settings().isRetaining()
@@ -235,7 +241,8 @@ public final class HubStore implements AggregateStore, AutoCloseable {
                 prefetched,
                 advanced.runAfterBothAsync(
                         services.references().open(version).handle((_, _) -> true),
-                        () -> runLogged(() -> services.evaluator().advance(sites.getReplicas(), version)),
+                        aggregateAdvances.createTask(
+                                () -> runLogged(() -> services.evaluator().advance(sites.getReplicas(), version))),
                         Thread::startVirtualThread));
     }
 
@@ -411,7 +418,7 @@ public final class HubStore implements AggregateStore, AutoCloseable {
     private void runLogged(Runnable task) {
         try {
             task.run();
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | InternalError | StackOverflowError e) {
             if (!isClosed && CarpoolException.from(e).getCode() != ErrorCode.CONNECTION_FAILURE) {
                 LOG.warn("Background work of the store has failed, and will run again", e);
             }

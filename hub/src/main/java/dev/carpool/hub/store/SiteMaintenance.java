@@ -36,7 +36,7 @@ public final class SiteMaintenance {
     /** A longer log is kept only as far back as queries read, or as an outage requires. */
     private static final long MAX_LOG_ROWS = 262_144;
 
-    /** A log above this multiple of maxChangeBytes keeps no held version, since its table would soon be dropped. */
+    /** A log above this multiple of {@link LogBudget#getTrimBytes} keeps no held version, since its table would soon be dropped. */
     private static final int MAX_HELD_LOG_FACTOR = 2;
 
     private static final int MAX_AGGREGATE_COUNT = 4096;
@@ -49,7 +49,7 @@ public final class SiteMaintenance {
     private final SiteGateway gateway;
     private final WorkerPool workers;
     private final StoreClock clock;
-    private final long maxChangeBytes;
+    private final LogBudget logBudget;
     private final SiteStore site;
     private long trimmedNanos;
 
@@ -65,14 +65,14 @@ public final class SiteMaintenance {
             SiteGateway gateway,
             WorkerPool workers,
             StoreClock clock,
-            long maxChangeBytes,
+            LogBudget logBudget,
             SiteStore site) {
         this.catalog = catalog;
         this.settings = settings;
         this.gateway = gateway;
         this.workers = workers;
         this.clock = clock;
-        this.maxChangeBytes = maxChangeBytes;
+        this.logBudget = logBudget;
         this.site = site;
         this.trimmedNanos = clock.getNanos();
     }
@@ -169,7 +169,11 @@ public final class SiteMaintenance {
             SiteState state = site.getState();
             TableReplica replica = state.getTable(table.name());
             ColumnSegment segment = Compaction.selectSegment(
-                            table, replica, state.headVersion(), settings.segmentRowCount(), maxChangeBytes / 4)
+                            table,
+                            replica,
+                            state.headVersion(),
+                            settings.segmentRowCount(),
+                            logBudget.getTrimBytes() / 4)
                     .orElse(null);
             if (segment == null) {
                 return;
@@ -188,19 +192,20 @@ public final class SiteMaintenance {
     }
 
     private boolean isLong(ChangeLog log) {
-        return log.getRowCount() > MAX_LOG_ROWS || log.getDecodedBytes() > maxChangeBytes;
+        return log.getRowCount() > MAX_LOG_ROWS || log.getDecodedBytes() > logBudget.getTrimBytes();
     }
 
     /** A query's aggregates can be older than an outage, so the history counts back from heldVersion. */
     private void trimLog(TableSchema table, long heldVersion) {
         site.update(state -> state.updateTable(table.name(), replica -> {
+            long trimBytes = logBudget.getTrimBytes();
             long historyMicros = TimeUnit.MICROSECONDS.convert(settings.history());
             long startVersion = Math.min(
                     state.headVersion() - (isLong(replica.getLog()) ? 0 : historyMicros), site.getOldestReadVersion());
-            if (replica.getLog().getDecodedBytes() <= MAX_HELD_LOG_FACTOR * maxChangeBytes) {
+            if (replica.getLog().getDecodedBytes() <= MAX_HELD_LOG_FACTOR * trimBytes) {
                 startVersion = Math.min(startVersion, heldVersion - historyMicros);
             }
-            if (replica.getLog().getDecodedBytes() > maxChangeBytes) {
+            if (replica.getLog().getDecodedBytes() > trimBytes) {
                 site.recordDiscardedChanges(table.name(), startVersion);
                 return replica.trimLog(table, startVersion);
             }

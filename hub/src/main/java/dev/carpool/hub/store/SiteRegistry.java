@@ -31,11 +31,13 @@ public final class SiteRegistry {
     private final Map<Integer, RetainedSite> sites = new ConcurrentHashMap<>();
     private final TransferModelCache<ColumnFetcher.SiteTable> modelCache = new TransferModelCache<>();
     private final HubReplicas replicas;
+    private final LogBudget logBudget;
 
     SiteRegistry(StoreServices services, Path directory, DiskBudget diskBudget) {
         this.services = services;
         this.directory = directory;
         this.diskBudget = diskBudget;
+        this.logBudget = new LogBudget(services.maxChangeBytes());
         this.replicas = new HubReplicas(sites, services.references());
         this.policies = new ShardPolicies(services.settings(), services.clock(), diskBudget);
         this.backgroundGate = new BackgroundGate(services.clock());
@@ -130,12 +132,7 @@ public final class SiteRegistry {
 
     private RetainedSite createSite(int siteId) {
         SiteStore store = new SiteStore(
-                siteId,
-                services.catalog(),
-                services.settings(),
-                services.gateway(),
-                services.clock(),
-                services.maxChangeBytes());
+                siteId, services.catalog(), services.settings(), services.gateway(), services.clock(), logBudget);
         ColumnFetcher fetcher = new ColumnFetcher(services, backgroundGate, estimator, modelCache, store);
         Materializer materializer = new Materializer(
                 services.catalog(),
@@ -156,7 +153,7 @@ public final class SiteRegistry {
                         services.gateway(),
                         services.workers(),
                         services.clock(),
-                        services.maxChangeBytes(),
+                        logBudget,
                         store),
                 new SiteFiles(
                         services.gateway(),

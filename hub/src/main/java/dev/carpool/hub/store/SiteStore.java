@@ -13,6 +13,7 @@ import dev.carpool.hub.link.Freshness;
 import dev.carpool.hub.link.SiteGateway;
 import dev.carpool.hub.link.SiteGateway.SiteAdvance;
 import dev.carpool.hub.link.SiteGateway.TableChanges;
+import dev.carpool.hub.link.TransferDeclinedException;
 import dev.carpool.hub.store.policy.LinkAccount;
 import dev.carpool.hub.store.policy.MissHistory;
 import dev.carpool.storage.EvaluationErrors;
@@ -70,6 +71,7 @@ public final class SiteStore {
     private final SiteGateway gateway;
     private final StoreClock clock;
     private final long maxChangeBytes;
+    private final LogBudget.Account logAccount;
     private final ReentrantLock updateLock = new ReentrantLock(true);
     private final LogSubscriptions subscriptions;
     private final Map<Long, CompletableFuture<SiteState>> confirmationRequests = new ConcurrentHashMap<>();
@@ -95,13 +97,14 @@ public final class SiteStore {
             StoreSettings settings,
             SiteGateway gateway,
             StoreClock clock,
-            long maxChangeBytes) {
+            LogBudget logBudget) {
         this.siteId = siteId;
         this.catalog = catalog;
         this.settings = settings;
         this.gateway = gateway;
         this.clock = clock;
-        this.maxChangeBytes = maxChangeBytes;
+        this.maxChangeBytes = logBudget.getMaxChangeBytes();
+        this.logAccount = logBudget.createAccount();
         this.subscriptions = new LogSubscriptions(catalog, settings, clock);
     }
 
@@ -276,8 +279,25 @@ public final class SiteStore {
             }
             return updated;
         } finally {
-            updateLock.unlock();
+            try {
+                logAccount.setBytes(countLogBytes(state));
+            } finally {
+                updateLock.unlock();
+            }
         }
+    }
+
+    /** A damaged log counts as empty, since maintenance drops it. */
+    private static long countLogBytes(SiteState current) {
+        long byteCount = 0;
+        for (TableReplica replica : current.tables().values()) {
+            try {
+                byteCount += replica.getLog().getDecodedBytes();
+            } catch (CarpoolException e) {
+                LOG.debug("A change log is damaged: {}", e.getMessage());
+            }
+        }
+        return byteCount;
     }
 
     private SiteState callSite(Supplier<SiteState> request) {
@@ -354,11 +374,15 @@ public final class SiteStore {
         return addConfirmation(advanced, version, advance);
     }
 
-    /** Returns nothing if the rows are too many for the site. They only keep columns current, so no query fails for them. */
+    /** Returns nothing if the rows are too many for the site or this hub. They only keep columns current, so no query fails for them. */
     private Optional<SiteAdvance> tryRequestRows(
             long fromVersion, long toVersion, Map<String, List<String>> columns, List<Long> queryIds) {
         try {
             return Optional.of(requestChanges(fromVersion, toVersion, columns, queryIds));
+        } catch (TransferDeclinedException e) {
+            LOG.info(
+                    "A site's changed rows do not fit the change logs: site_id={}, bytes={}", siteId, e.getByteCount());
+            return Optional.empty();
         } catch (CarpoolException e) {
             if (columns.isEmpty() || !(EvaluationErrors.dependsOnInput(e) || e.getCode() == ErrorCode.DISK_FULL)) {
                 throw e;
@@ -409,7 +433,7 @@ public final class SiteStore {
 
     /**
      * Adds the changes from fromVersion to the state's head version to a log that ends at fromVersion. Returns nothing
-     * if they are too many for one append.
+     * if they are too many for one append, or for the hub's logs.
      */
     private Optional<SiteState> appendChanges(
             SiteState current, String table, List<String> columnNames, long fromVersion, SiteAdvance advance) {
@@ -422,6 +446,9 @@ public final class SiteStore {
         APPEND_PERMITS.acquireUninterruptibly();
         try {
             return decodeWithinLimit(changes.chunks())
+                    .filter(rows -> logAccount.tryAddBytes(rows.stream()
+                            .mapToLong(ColumnBatch::getDecodedBytes)
+                            .sum()))
                     .map(rows -> current.updateTable(table, replica -> {
                         ChangeLog log =
                                 replica.getLog().appendRows(catalog.getTable(table), fromVersion, columnNames, rows);
@@ -451,7 +478,14 @@ public final class SiteStore {
 
     private SiteAdvance requestChanges(
             long fromVersion, long toVersion, Map<String, List<String>> columns, List<Long> queryIds) {
-        return WorkerPool.await(gateway.advance(siteId, fromVersion, toVersion, columns, queryIds));
+        return WorkerPool.await(gateway.advance(
+                siteId,
+                fromVersion,
+                toVersion,
+                columns,
+                queryIds,
+                byteCount -> columns.isEmpty()
+                        || (byteCount <= columns.size() * maxChangeBytes && logAccount.tryAddBytes(byteCount))));
     }
 
     /** The site has just named its incarnation, so data of any other is dropped. */

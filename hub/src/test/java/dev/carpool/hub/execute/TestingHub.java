@@ -172,7 +172,8 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
             long fromVersion,
             long toVersion,
             Map<String, List<String>> changeColumns,
-            List<Long> queryIds) {
+            List<Long> queryIds,
+            LongPredicate shouldDownload) {
         throw new UnsupportedOperationException();
     }
 

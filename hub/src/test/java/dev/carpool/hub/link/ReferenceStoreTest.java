@@ -22,7 +22,6 @@ import dev.carpool.storage.schema.SchemaParser;
 import dev.carpool.storage.version.Change;
 import dev.carpool.storage.version.TableLoader;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -271,9 +270,10 @@ class ReferenceStoreTest {
         Path directory = cluster.getHubDirectory(0).resolve("reference");
         Catalog floats = SchemaParser.parse("CREATE TABLE rates (rate real)", Set.of("rates"), Settings.EMPTY);
         assertThat(new ReferenceFiles(directory).readParts(floats)).isNotEmpty();
-        byte[] content = Files.readAllBytes(directory.resolve("copy"));
-        Files.write(
-                directory.resolve("copy"), ByteBuffer.wrap(content).putInt(1).array());
+        ReferenceFilesTest.writeJsonPart(
+                directory.resolve("copy"),
+                1,
+                new ReferenceFiles(directory).readParts(floats).getFirst());
 
         assertThat(new ReferenceFiles(directory).readParts(TestingLinkCluster.CATALOG))
                 .isNotEmpty();

@@ -88,12 +88,60 @@ class BulkChangeTest {
                 .isEqualTo(IntRanges.ALL);
     }
 
+    @Test
+    void theLogsOfAllSitesShareOneLimit() {
+        TestingSources allSources = new TestingSources(1, TestingHub.SITES, 400);
+        Slice slice = new Slice(TestingDefinitions.FINE, TestingHub.SITES, IntRanges.ALL);
+        hub = new TestingHub(allSources, TestingHub.COLUMNS, directory);
+        hub.verifyRead(slice, 1);
+
+        for (int commit = 0; commit < 3; commit++) {
+            TestingHub.SITES.stream().forEach(siteId -> insertRows(allSources, siteId, MAX_ROW_COUNT * 9 / 10));
+            hub.verifyRead(slice, allSources.getVersion());
+
+            assertThat(countLogBytes()).isLessThanOrEqualTo(4L * TestingHub.MAX_CHANGE_BYTES);
+        }
+
+        int requestCount = hub.gateway.columnRequests.size();
+        TestingHub.SITES.stream().forEach(siteId -> allSources.insert(siteId, CHANGED_DAY));
+        hub.verifyRead(slice, allSources.getVersion());
+        assertThat(hub.gateway.columnRequests)
+                .as("ordinary commits still enter the logs")
+                .hasSize(requestCount);
+    }
+
+    @Test
+    void changesThatExceedTheLimitWhenCompressedAreNotDownloaded() {
+        hub = new TestingHub(sources, TestingHub.COLUMNS, directory, TestingDefinitions.CATALOG, 1000);
+        hub.verifyRead(FINE_SLICE, 1);
+        for (int index = 0; index < 2000; index++) {
+            sources.insert(1, CHANGED_DAY);
+        }
+
+        hub.verifyRead(FINE_SLICE, sources.getVersion());
+
+        assertThat(hub.gateway.changedRowCount).hasValue(0);
+    }
+
+    private long countLogBytes() {
+        return hub.store.getSites().getSites().stream()
+                .mapToLong(site ->
+                        site.store().getState().getTable("sales").getLog().getDecodedBytes())
+                .sum();
+    }
+
     private long insertRows(int rowCount) {
+        return insertRows(sources, 1, rowCount);
+    }
+
+    private static long insertRows(TestingSources sources, int siteId, int rowCount) {
         long version = sources.getVersion() + 1;
         sources.changes.addAll(LongStream.range(1, rowCount)
                 .mapToObj(index -> new TestingSources.Change(
-                        version, 1, new TestingSources.Row(1, List.of((long) CHANGED_DAY, 1L, 1L, version, index))))
+                        version,
+                        1,
+                        new TestingSources.Row(siteId, List.of((long) CHANGED_DAY, 1L, 1L, version, index))))
                 .toList());
-        return sources.insert(1, CHANGED_DAY);
+        return sources.insert(siteId, CHANGED_DAY);
     }
 }

@@ -126,7 +126,8 @@ final class TestingGateway implements SiteGateway, ReferenceStore {
             long fromVersion,
             long toVersion,
             Map<String, List<String>> changeColumns,
-            List<Long> queryIds) {
+            List<Long> queryIds,
+            LongPredicate shouldDownload) {
         advances.add(changeColumns);
         return CompletableFuture.supplyAsync(() -> {
             verifyAvailable(siteId, fromVersion == toVersion ? 0 : fromVersion);
@@ -143,6 +144,10 @@ final class TestingGateway implements SiteGateway, ReferenceStore {
                                     changeColumns.get(salesName).stream().map(change.row()::get))
                             .toList())
                     .toList();
+            long size = ChunkCodec.getByteCount(encode(rows));
+            if (size > MAX_INLINE_BYTES && !shouldDownload.test(size)) {
+                throw new TransferDeclinedException(size);
+            }
             changedRowCount.addAndGet(rows.size());
             IntRanges dates = IntRanges.from(
                     changes.stream().mapToInt(change -> change.row().get("day").intValue()));

@@ -14,6 +14,7 @@ import dev.carpool.storage.Database;
 import dev.carpool.storage.version.RowInserts;
 import dev.carpool.storage.version.VersionedTable;
 import dev.carpool.storage.version.ZeroSigns;
+import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.Compression;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.duckdb.DuckDBConnection;
 
@@ -80,7 +82,8 @@ public final class HistoryTable {
         exportRows(database, sql, columns, Compression.FAST, consumer);
     }
 
-    private static void exportRows(
+    /** Passes on the chunks of a SELECT of {@link #VERSION}, {@link #WEIGHT} and the columns, in its own order. */
+    public static void exportRows(
             Database database,
             String sql,
             List<ColumnSchema> columns,
@@ -161,30 +164,52 @@ public final class HistoryTable {
                 UNION ALL SELECT "$end", -1, %1$s FROM %2$s WHERE "$end" > %3$d AND "$end" <= %4$d)""".formatted(ZeroSigns.getValuesSql(columns), nameSql, fromVersion, toVersion);
     }
 
-    /** Applies the signed rows whose version is after {@code afterVersion}, in the caller's transaction. */
+    /** Applies the signed rows whose version is after {@code afterVersion}, in the caller's transaction. It holds one chunk at a time. */
     public void applyChanges(DuckDBConnection connection, List<byte[]> chunks, long afterVersion) throws SQLException {
         if (chunks.isEmpty()) {
             return;
         }
-        try (ChunkScan scan = ChunkScan.open(getSignedColumns(columns), chunks)) {
+        List<ChunkScan.LazyBatch> batches = IntStream.range(0, chunks.size())
+                .mapToObj(index -> new ChunkScan.LazyBatch(
+                        List.of(),
+                        ChunkCodec.getRowCount(chunks.get(index)),
+                        () -> ChunkCodec.decode(chunks.get(index))))
+                .toList();
+        try (ChunkScan scan = ChunkScan.openBatches(getSignedColumns(columns), batches)) {
+            String rowsSql =
+                    "(SELECT *, unnest(range(abs(\"$weight\"))) AS \"$copy\" FROM %s AS s WHERE \"$version\" > %d)"
+                            .formatted(scan.getRelationSql(), afterVersion);
+            RowInserts.insertRows(
+                    connection,
+                    nameSql,
+                    "SELECT \"$version\" AS \"$start\", %d AS \"$end\", %s FROM %s WHERE \"$weight\" > 0"
+                            .formatted(
+                                    Long.MAX_VALUE,
+                                    columns.stream()
+                                            .map(ZeroSigns::getInsertedSql)
+                                            .collect(Collectors.joining(", ")),
+                                    rowsSql));
             Database.execute(connection, """
-                    CREATE TEMPORARY TABLE "$signed" AS SELECT *, unnest(range(abs("$weight"))) AS "$copy"
-                    FROM %s AS s WHERE "$version" > %d""".formatted(scan.getRelationSql(), afterVersion));
+                    CREATE TEMPORARY TABLE "$removals" AS SELECT "$version", %s AS "$hash", %s
+                    FROM %s WHERE "$weight" < 0""".formatted(getHashSql(), getDigestsSql(columns), rowsSql));
         }
-        RowInserts.insertRows(
-                connection,
-                nameSql,
-                "SELECT \"$version\" AS \"$start\", %d AS \"$end\", %s FROM \"$signed\" WHERE \"$weight\" > 0"
-                        .formatted(
-                                Long.MAX_VALUE,
-                                columns.stream().map(ZeroSigns::getInsertedSql).collect(Collectors.joining(", "))));
-        long removalCount = Database.query(
-                        connection, "SELECT count(*) FROM \"$signed\" WHERE \"$weight\" < 0", row -> row.getLong(1))
+        long removalCount = Database.query(connection, "SELECT count(*) FROM \"$removals\"", row -> row.getLong(1))
                 .getFirst();
         if (removalCount > 0) {
             applyRemovals(connection, removalCount);
         }
-        Database.execute(connection, "DROP TABLE \"$signed\"");
+        Database.execute(connection, "DROP TABLE \"$removals\"");
+    }
+
+    /** Returns the versions after fromVersion, up to toVersion, that changed the projection on some columns. */
+    public List<Long> listChangeVersions(
+            Connection connection, List<ColumnSchema> projected, long fromVersion, long toVersion) throws SQLException {
+        String digestsSql = "(SELECT \"$version\", \"$weight\", %s FROM %s)"
+                .formatted(getDigestsSql(projected), getChangesSql(fromVersion, toVersion));
+        return Database.query(
+                connection,
+                "SELECT DISTINCT \"$version\" FROM (" + getUnsortedChangesSql(digestsSql, projected) + ")",
+                row -> row.getLong(1));
     }
 
     /** Deletes the rows that no version from oldestVersion on can read. */
@@ -246,13 +271,38 @@ public final class HistoryTable {
         return """
                 (WITH removals AS (
                     SELECT *, row_number() OVER (PARTITION BY %2$s ORDER BY "$version") AS "$rank"
-                    FROM "$signed" WHERE "$weight" < 0),
+                    FROM "$removals"),
                 intervals AS (
                     SELECT t.*, row_number() OVER (PARTITION BY %2$s ORDER BY "$start") AS "$rank"
-                    FROM (SELECT rowid AS "$row_id", "$start", "$end", %5$s FROM %1$s) AS t
-                    SEMI JOIN removals AS r ON %3$s WHERE "$end" = %4$d)
+                    FROM (SELECT "$row_id", "$start", %6$s
+                        FROM (SELECT rowid AS "$row_id", "$start", %5$s FROM %1$s WHERE "$end" = %4$d)
+                        WHERE %7$s IN (SELECT "$hash" FROM "$removals")) AS t)
                 SELECT t."$row_id", r."$version" FROM intervals AS t JOIN removals AS r
-                    ON %3$s AND t."$rank" = r."$rank")""".formatted(nameSql, keysSql, conditionSql, Long.MAX_VALUE, ZeroSigns.getValuesSql(columns));
+                    ON %3$s AND t."$rank" = r."$rank")""".formatted(
+                        nameSql,
+                        keysSql,
+                        conditionSql,
+                        Long.MAX_VALUE,
+                        ZeroSigns.getValuesSql(columns),
+                        getDigestsSql(columns),
+                        getHashSql());
+    }
+
+    /** Returns a hash that is equal for equal rows, and so selects the few whose digests must be computed. */
+    private String getHashSql() {
+        return columns.stream()
+                .map(column -> quoteIdentifier(column.name()))
+                .collect(Collectors.joining(", ", "hash(", ")"));
+    }
+
+    /** Returns a select list in which a long text is its digest, so that joins and sorts hold rows of a bounded size. */
+    private static String getDigestsSql(List<ColumnSchema> columns) {
+        return columns.stream()
+                .map(column -> (column.type().getDuckDbType().equals("VARCHAR")
+                                ? "CASE WHEN strlen(%1$s) < 64 THEN %1$s ELSE sha256(%1$s) END AS %1$s"
+                                : "%s")
+                        .formatted(quoteIdentifier(column.name())))
+                .collect(Collectors.joining(", "));
     }
 
     public static boolean hasFloats(List<ColumnSchema> columns) {
