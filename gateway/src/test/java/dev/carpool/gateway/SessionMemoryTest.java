@@ -1,6 +1,8 @@
 package dev.carpool.gateway;
 
+import org.assertj.core.api.ThrowingConsumer;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -23,37 +25,51 @@ final class SessionMemoryTest {
     private static final int SESSION_COUNT = 14;
     private static final int STATEMENTS_PER_SESSION = 15;
     private static final int COMMENT_LENGTH = 1_000_000;
-    private static final int OUT_OF_MEMORY_EXIT_CODE = 3;
+    
     private static final String URL_PREFIX = "jdbc:postgresql://127.0.0.1:";
 
     /** Each session stays within its own limit. Together, their statements exceed twice HEAP_MIB. */
     @Test
-    @ExpectedToFail(value = "open_cursors_exhaust_heap", withExceptions = AssertionError.class)
     void preparedStatementsOfManySessionsDoNotExhaustTheHeap(@TempDir Path directory) throws Exception {
+        assertSessionsAreLimited(directory, SessionMemoryTest::prepareStatements);
+    }
+
+    @Test
+    void catalogCursorsOfManySessionsDoNotExhaustTheHeap(@TempDir Path directory) throws Exception {
+        assertSessionsAreLimited(directory, SessionMemoryTest::declareCatalogCursors);
+    }
+
+    private static void assertSessionsAreLimited(Path directory, ThrowingConsumer<Connection> fillSession) throws Exception {
         Process server = startServer(directory);
         List<Connection> connections = new ArrayList<>();
         try {
-            String url = server.inputReader()
-                    .lines()
-                    .filter(line -> line.startsWith(URL_PREFIX))
-                    .findFirst()
-                    .orElseThrow();
-            try {
+            String url = server.inputReader().lines().filter(line -> line.startsWith(URL_PREFIX)).findFirst().orElseThrow();
+            assertThatThrownBy(() -> {
                 while (connections.size() < SESSION_COUNT) {
                     connections.add(DriverManager.getConnection(url, "ann", "ann"));
-                    prepareStatements(connections.getLast());
+                    fillSession.acceptThrows(connections.getLast());
                 }
-            } catch (SQLException e) {
-                server.getOutputStream().close();
-                assertThat(server.waitFor())
-                        .withFailMessage("The coordinator ran out of memory with %d sessions", connections.size())
-                        .isNotEqualTo(OUT_OF_MEMORY_EXIT_CODE);
-                assertThat(e.getSQLState()).as(e.getMessage()).isIn("53200", "54000");
+            }).hasFieldOrPropertyWithValue("SQLState", "53200");
+
+            try (Connection other = DriverManager.getConnection(url, "ann", "ann"); Statement statement = other.createStatement()) {
+                assertThat(statement.execute("SELECT version()")).isTrue();
+                for (Connection connection : connections) {
+                    try (Statement discard = connection.createStatement()) { discard.execute("DISCARD ALL"); }
+                }
+                statement.execute("PREPARE large AS SELECT /* %s */ 1".formatted("x".repeat(COMMENT_LENGTH)));
             }
         } finally {
             server.destroyForcibly().waitFor();
             for (Connection connection : connections) {
                 connection.close();
+            }
+        }
+    }
+
+    private static void declareCatalogCursors(Connection connection) throws SQLException {
+        try (Statement statement = connection.createStatement()) {
+            for (int index = 0; index < STATEMENTS_PER_SESSION; index++) {
+                statement.execute("DECLARE cursor_%d CURSOR WITH HOLD FOR SELECT version(), repeat('x', %d)".formatted(index, COMMENT_LENGTH));
             }
         }
     }

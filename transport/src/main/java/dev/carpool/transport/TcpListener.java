@@ -61,7 +61,12 @@ public final class TcpListener implements AutoCloseable {
         channel.attr(COUNTED_CONNECTION).get().setEvictable(isEvictable);
     }
 
-    public int getPort() {
+    /** Closes a connection at once. A peer that does not read would delay the alert. */
+public static void closeWithoutTlsAlert(Channel channel) {
+var _ = Objects.<ChannelOutboundInvoker>requireNonNullElse(channel.pipeline().firstContext(), channel).close();
+}
+
+public int getPort() {
         return getLocalPort(serverChannel);
     }
 
@@ -100,13 +105,6 @@ public final class TcpListener implements AutoCloseable {
                 ChannelConfig listener = context.channel().config().setAutoRead(false);
                 var _ = eviction.thenRunAsync(() -> listener.setAutoRead(true), context.executor());
             }
-        }
-
-        /** A peer that does not read would delay the alert, and with it the listener. */
-        private static void closeWithoutTlsAlert(Channel channel) {
-            var _ = Objects.<ChannelOutboundInvoker>requireNonNullElse(
-                            channel.pipeline().firstContext(), channel)
-                    .close();
         }
     }
 }

@@ -34,7 +34,9 @@ import org.slf4j.LoggerFactory;
 final class QueryProtocol {
     private static final Logger LOG = LoggerFactory.getLogger(QueryProtocol.class);
 
-    private static final Pattern INSERT_KEYWORD = Pattern.compile("(?i)insert\\s+into");
+    private static final int MAX_IDLE_SQL_LENGTH = 16 << 10;
+
+private static final Pattern INSERT_KEYWORD = Pattern.compile("(?i)insert\\s+into");
 
     /** The tokens of the largest message can take 300 MiB. */
     private static final Semaphore LARGE_INSERTS =
@@ -84,7 +86,9 @@ final class QueryProtocol {
             if (isIdle) {
                 runOrReportError(session::commitImplicitTransaction);
                 isSkippingUntilSync = false;
-                sendReadyForQuery();
+// An idle session holds no large text outside its memory account.
+latestSql = latestSql.length() > MAX_IDLE_SQL_LENGTH ? "" : latestSql;
+sendReadyForQuery();
             }
         }
     }

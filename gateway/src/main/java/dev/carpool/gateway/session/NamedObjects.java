@@ -1,5 +1,6 @@
 package dev.carpool.gateway.session;
 
+import java.util.stream.Stream;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import java.util.HashMap;
@@ -14,38 +15,38 @@ public final class NamedObjects<T> {
     private static final long MAX_TOTAL_LENGTH = 16 << 20;
 
     private final Map<String, T> objectsByName = new HashMap<>();
-    private final String noun;
+    private final SessionMemory.Account memory;
+private final String noun;
     private final int maxCount;
     private final ToLongFunction<T> lengthFunction;
+private final ToLongFunction<T> bytesFunction;
     private final ErrorCode missingCode;
     private final ErrorCode duplicateCode;
     private long totalLength;
 
-    private NamedObjects(
-            String noun,
+    private NamedObjects(SessionMemory.Account memory, String noun,
             int maxCount,
-            ToLongFunction<T> lengthFunction,
-            ErrorCode missingCode,
+            ToLongFunction<T> lengthFunction, ToLongFunction<T> bytesFunction, ErrorCode missingCode,
             ErrorCode duplicateCode) {
-        this.noun = noun;
+        this.memory = memory;
+this.noun = noun;
         this.maxCount = maxCount;
         this.lengthFunction = lengthFunction;
+this.bytesFunction = bytesFunction;
         this.missingCode = missingCode;
         this.duplicateCode = duplicateCode;
     }
 
-    static NamedObjects<PreparedQuery> forStatements() {
-        return new NamedObjects<>(
+    static NamedObjects<PreparedQuery> forStatements(SessionMemory.Account memory) { return new NamedObjects<>(memory,
                 "prepared statement",
                 10_000,
-                PreparedQuery::getSqlLength,
+                PreparedQuery::getSqlLength, PreparedQuery::estimateHeapBytes,
                 ErrorCode.INVALID_SQL_STATEMENT_NAME,
                 ErrorCode.DUPLICATE_PREPARED_STATEMENT);
     }
 
-    static NamedObjects<Portal> forPortals() {
-        return new NamedObjects<>(
-                "cursor", 100, Portal::getTextLength, ErrorCode.INVALID_CURSOR_NAME, ErrorCode.DUPLICATE_CURSOR);
+    static NamedObjects<Portal> forPortals(SessionMemory.Account memory) { return new NamedObjects<>(memory,
+                "cursor", 100, Portal::getTextLength, Portal::estimateHeapBytes, ErrorCode.INVALID_CURSOR_NAME, ErrorCode.DUPLICATE_CURSOR);
     }
 
     public T get(String name) {
@@ -69,7 +70,8 @@ public final class NamedObjects<T> {
                     ErrorCode.PROGRAM_LIMIT_EXCEEDED,
                     "a session can hold %d %ss with %d characters in all".formatted(maxCount, noun, MAX_TOTAL_LENGTH));
         }
-        objectsByName.put(name, object);
+        memory.addBytes(name.length() + bytesFunction.applyAsLong(object));
+objectsByName.put(name, object);
         totalLength += length;
     }
 
@@ -78,6 +80,7 @@ public final class NamedObjects<T> {
         T object = objectsByName.remove(name);
         if (object != null) {
             totalLength -= name.length() + lengthFunction.applyAsLong(object);
+memory.addBytes(-name.length() - bytesFunction.applyAsLong(object));
         }
     }
 
@@ -91,7 +94,9 @@ public final class NamedObjects<T> {
         }
     }
 
-    void removeIf(Predicate<T> condition) {
+    Stream<T> streamObjects() { return objectsByName.values().stream(); }
+
+void removeIf(Predicate<T> condition) {
         List.copyOf(objectsByName.keySet()).stream()
                 .filter(name -> condition.test(get(name)))
                 .forEach(this::remove);

@@ -57,8 +57,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The SQL state of one PostgreSQL connection. Only {@link #requestCancel} and {@link #getActivity} may be called from another thread. */
 public final class Session implements AutoCloseable {
-    private final NamedObjects<PreparedQuery> statements = NamedObjects.forStatements();
-    private final NamedObjects<Portal> portals = NamedObjects.forPortals();
+    private final SessionMemory.Account memory;
+private final NamedObjects<PreparedQuery> statements;
+private final NamedObjects<Portal> portals;
+private final CatalogResults catalogResults;
     private final List<Portal> runningPortals = new ArrayList<>();
     private final QueryService service;
     private final CatalogDatabase catalog;
@@ -105,6 +107,10 @@ public final class Session implements AutoCloseable {
         this.service = service;
         this.catalog = catalog;
         this.client = client;
+memory = SessionMemory.PROCESS.createAccount(client.user().name());
+statements = NamedObjects.forStatements(memory);
+portals = NamedObjects.forPortals(memory);
+catalogResults = new CatalogResults(memory, portals);
         settings = new SessionSettings(
                 client.user().name(), convertStoredDefaults(client.user().settings()), client.startupSettings());
         relations = new SessionRelations(client.user(), service, settings, client.audit());
@@ -169,6 +175,7 @@ public final class Session implements AutoCloseable {
 
     /** Call it when the session starts to wait for its client. */
     public void markIdle() {
+catalogResults.releaseUnusedRows();
         activity = activity.awaitClient(settings, getStatus());
     }
 
@@ -192,8 +199,8 @@ public final class Session implements AutoCloseable {
     /** Releases the session's rows and files. */
     @Override
     public void close() {
-        finishStatement();
-        relations.close();
+try (memory) {finishStatement();
+        relations.close();}
     }
 
     /** Call it once a statement's rows have been sent. */
@@ -375,7 +382,7 @@ public final class Session implements AutoCloseable {
         long startNanos = System.nanoTime();
         CatalogDatabase.Answer answer = catalog.executeQuery(
                 createCatalogQuery(query, arguments), () -> clusterQueries.checkInterruption(startNanos, ""));
-        return Result.ofSelect(answer.fields(), answer.rows().iterator(), List.of());
+        return Result.ofSelect(answer.fields(), catalogResults.holdRows(answer.rows()), List.of());
     }
 
     private void changeViews(ViewStatement command) {

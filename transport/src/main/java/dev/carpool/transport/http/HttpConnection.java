@@ -46,11 +46,14 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
     private static final String BEARER_PREFIX = "Bearer ";
     private static final int MAX_PIPELINED_REQUESTS = 128;
-    private static final User AUTHORITY_USER =
+    /** A smaller response is never refused. A socket's own buffers take it, unless the client pipelines requests. */
+private static final int MAX_UNCOUNTED_RESPONSE_BYTES = 16 << 10;
+
+private static final User AUTHORITY_USER =
             new User("certificate authority", User.UserRole.OPERATOR, 0, "", "", null, Map.of(), Privileges.ALL);
 
     /** The state that all connections of a server share. */
-    record Shared(Routes routes, LiveUsers users, int siteId, int maxBodyBytes, BodyBudget bodyBudget) {}
+    record Shared(Routes routes, LiveUsers users, int siteId, int maxBodyBytes, BodyBudget bodyBudget, ResponseBudget responseBudget) {}
 
     /**
      * The result of an authentication.
@@ -69,7 +72,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         @Nullable
         User bodyOwner;
 
-        boolean isAuthorized;
+        String userName = "";
+boolean isRead;
+volatile boolean isWriting;
+boolean isAuthorized;
         boolean refused;
         boolean keepAlive;
     }
@@ -158,7 +164,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             refuseLargeBody(exchange);
         } else {
             boolean isRead = method.equals("GET");
-            exchange.isAuthorized = user != null;
+            exchange.isRead = isRead;
+exchange.userName = user == null ? "" : user.name();
+exchange.isAuthorized = user != null;
             exchange.bodyOwner = isRead || access == Access.PUBLIC ? null : user;
             exchange.action = body -> {
                 while (true) {
@@ -298,11 +306,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         EventLoops.VIRTUAL_THREADS.execute(() -> {
             ChannelFuture written;
             try {
-                FullHttpResponse response =
-                        exchange.action.apply(exchange.body.toByteArray()).toNettyResponse();
-                exchange.statusListener.accept(response.status().code());
-                response.headers().set("connection", exchange.keepAlive ? "keep-alive" : "close");
-                written = context.writeAndFlush(response);
+                written = writeResponse(context, exchange, exchange.action.apply(exchange.body.toByteArray()));
             } catch (Throwable e) {
                 LOG.error("Cannot create an HTTP response", e);
                 written = context.newFailedFuture(e);
@@ -321,7 +325,23 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         });
     }
 
-    private void updateIdleState(ChannelHandlerContext context) {
+    private ChannelFuture writeResponse(ChannelHandlerContext context, Exchange exchange, HttpResponse response) {
+    FullHttpResponse message = response.toNettyResponse();
+    ResponseBudget.Reservation reservation = null;
+    int byteCount = message.content().readableBytes();
+    if (byteCount > MAX_UNCOUNTED_RESPONSE_BYTES) {
+        reservation = shared.responseBudget().reserveBytes(exchange.userName, byteCount, exchange.isRead, () -> TcpListener.closeWithoutTlsAlert(context.channel())).orElse(null);
+        if (reservation == null) {
+            return writeResponse(context, exchange, HttpResponse.error(new CarpoolException(ErrorCode.INSUFFICIENT_RESOURCES, "Unread responses fill the server's buffer limit; repeat the request later")));
+        }
+    }
+    exchange.statusListener.accept(response.getStatus());
+    message.headers().set("connection", exchange.keepAlive ? "keep-alive" : "close");
+    exchange.isWriting = true;
+    return reservation == null ? context.writeAndFlush(message) : ResponseWriter.writeResponse(context, message, reservation);
+}
+
+private void updateIdleState(ChannelHandlerContext context) {
         boolean isIdle = Stream.concat(Stream.ofNullable(receivingExchange), completeExchanges.stream())
                 .noneMatch(exchange -> exchange.isAuthorized);
         TcpListener.setEvictable(context.channel(), isIdle);
@@ -351,7 +371,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (event instanceof IdleStateEvent idle
                 && (idle.state() == IdleState.READER_IDLE
                         ? receivingExchange != null && completeExchanges.isEmpty()
-                        : completeExchanges.isEmpty() || !context.channel().isWritable())) {
+                        : completeExchanges.isEmpty() || completeExchanges.getFirst().isWriting)) {
             var _ = context.close();
         }
     }

@@ -33,10 +33,10 @@ public final class HttpServer implements AutoCloseable {
 
     /** Returns once the server listens. An httpPort of 0 selects a free port. */
     public static HttpServer start(NodeConfig config, LiveUsers users, Routes routes) {
-        return start(config, users, routes, ConnectionLimit.PROCESS);
+        return start(config, users, routes, ConnectionLimit.PROCESS, Runtime.getRuntime().maxMemory() / 4);
     }
 
-    static HttpServer start(NodeConfig config, LiveUsers users, Routes routes, ConnectionLimit connectionLimit) {
+    static HttpServer start(NodeConfig config, LiveUsers users, Routes routes, ConnectionLimit connectionLimit, long maxResponseBytes) {
         Supplier<SslContext> tls =
                 isEncrypted(config.listenHost()) ? TlsContexts.createServerContext(config.tls()) : null;
         if (config.role() == Role.SITE) {
@@ -44,7 +44,7 @@ public final class HttpServer implements AutoCloseable {
         }
         int maxBodyBytes = config.settings().get(TransportSettings.HTTP_MAX_BODY_BYTES);
         HttpConnection.Shared shared =
-                new HttpConnection.Shared(routes, users, config.siteId(), maxBodyBytes, new BodyBudget(maxBodyBytes));
+                new HttpConnection.Shared(routes, users, config.siteId(), maxBodyBytes, new BodyBudget(maxBodyBytes), new ResponseBudget(maxResponseBytes, System::nanoTime));
         return new HttpServer(TcpListener.bind(
                 config.role(), config.listenHost(), config.httpPort(), connectionLimit, channel -> {
                     if (tls != null) {
