@@ -1,6 +1,5 @@
 package dev.carpool.gateway;
 
-import org.assertj.core.api.ThrowingConsumer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,10 +12,10 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs a coordinator in a process with a small heap. */
 @Timeout(300)
@@ -25,7 +24,7 @@ final class SessionMemoryTest {
     private static final int SESSION_COUNT = 14;
     private static final int STATEMENTS_PER_SESSION = 15;
     private static final int COMMENT_LENGTH = 1_000_000;
-    
+
     private static final String URL_PREFIX = "jdbc:postgresql://127.0.0.1:";
 
     /** Each session stays within its own limit. Together, their statements exceed twice HEAP_MIB. */
@@ -39,22 +38,31 @@ final class SessionMemoryTest {
         assertSessionsAreLimited(directory, SessionMemoryTest::declareCatalogCursors);
     }
 
-    private static void assertSessionsAreLimited(Path directory, ThrowingConsumer<Connection> fillSession) throws Exception {
+    private static void assertSessionsAreLimited(Path directory, ThrowingConsumer<Connection> fillSession)
+            throws Exception {
         Process server = startServer(directory);
         List<Connection> connections = new ArrayList<>();
         try {
-            String url = server.inputReader().lines().filter(line -> line.startsWith(URL_PREFIX)).findFirst().orElseThrow();
+            String url = server.inputReader()
+                    .lines()
+                    .filter(line -> line.startsWith(URL_PREFIX))
+                    .findFirst()
+                    .orElseThrow();
             assertThatThrownBy(() -> {
-                while (connections.size() < SESSION_COUNT) {
-                    connections.add(DriverManager.getConnection(url, "ann", "ann"));
-                    fillSession.acceptThrows(connections.getLast());
-                }
-            }).hasFieldOrPropertyWithValue("SQLState", "53200");
+                        while (connections.size() < SESSION_COUNT) {
+                            connections.add(DriverManager.getConnection(url, "ann", "ann"));
+                            fillSession.acceptThrows(connections.getLast());
+                        }
+                    })
+                    .hasFieldOrPropertyWithValue("SQLState", "53200");
 
-            try (Connection other = DriverManager.getConnection(url, "ann", "ann"); Statement statement = other.createStatement()) {
+            try (Connection other = DriverManager.getConnection(url, "ann", "ann");
+                    Statement statement = other.createStatement()) {
                 assertThat(statement.execute("SELECT version()")).isTrue();
                 for (Connection connection : connections) {
-                    try (Statement discard = connection.createStatement()) { discard.execute("DISCARD ALL"); }
+                    try (Statement discard = connection.createStatement()) {
+                        discard.execute("DISCARD ALL");
+                    }
                 }
                 statement.execute("PREPARE large AS SELECT /* %s */ 1".formatted("x".repeat(COMMENT_LENGTH)));
             }
@@ -69,7 +77,8 @@ final class SessionMemoryTest {
     private static void declareCatalogCursors(Connection connection) throws SQLException {
         try (Statement statement = connection.createStatement()) {
             for (int index = 0; index < STATEMENTS_PER_SESSION; index++) {
-                statement.execute("DECLARE cursor_%d CURSOR WITH HOLD FOR SELECT version(), repeat('x', %d)".formatted(index, COMMENT_LENGTH));
+                statement.execute("DECLARE cursor_%d CURSOR WITH HOLD FOR SELECT version(), repeat('x', %d)"
+                        .formatted(index, COMMENT_LENGTH));
             }
         }
     }

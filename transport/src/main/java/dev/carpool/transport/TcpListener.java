@@ -62,11 +62,13 @@ public final class TcpListener implements AutoCloseable {
     }
 
     /** Closes a connection at once. A peer that does not read would delay the alert. */
-public static void closeWithoutTlsAlert(Channel channel) {
-var _ = Objects.<ChannelOutboundInvoker>requireNonNullElse(channel.pipeline().firstContext(), channel).close();
-}
+    public static void closeWithoutTlsAlert(Channel channel) {
+        var _ = Objects.<ChannelOutboundInvoker>requireNonNullElse(
+                        channel.pipeline().firstContext(), channel)
+                .close();
+    }
 
-public int getPort() {
+    public int getPort() {
         return getLocalPort(serverChannel);
     }
 

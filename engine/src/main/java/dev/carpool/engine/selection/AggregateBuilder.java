@@ -90,6 +90,9 @@ public record AggregateBuilder(WorkerPool workers, TaskSizes sizes, SelectionLim
         ShardRows shard = unfixed.openSites(aggregate.getSiteIds());
         Inputs inputs = unfixed.fixSites(shard.getSites());
         AggregateFormat format = aggregate.getFormat();
+        if (!aggregate.getShape().canLookUp(inputs.table().context())) {
+            throw new UnsupportedAggregationException("The reference tables are not held at version=" + version);
+        }
         IntRanges readable = shard.getReadableDates(format.getColumnNames());
         ReferenceVersions references = format.getReferenceVersions(inputs.getReferences());
         List<Revision.Piece> pieces = Collections.synchronizedList(new ArrayList<>());

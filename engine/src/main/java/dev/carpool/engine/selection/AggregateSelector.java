@@ -3,6 +3,7 @@ package dev.carpool.engine.selection;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Scheduler;
+import dev.carpool.core.CarpoolException;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.expression.Expression;
@@ -281,7 +282,7 @@ public final class AggregateSelector {
                         new AtomicBoolean());
                 aggregates.addAggregate(aggregate);
             }
-        } catch (UnsupportedAggregationException e) {
+        } catch (UnsupportedAggregationException | CarpoolException e) {
             LOG.debug("Another replica's aggregate cannot be built: {}", e.getMessage());
         }
     }
@@ -321,7 +322,7 @@ public final class AggregateSelector {
                             return inputs.openSitesWith(shard, site -> hasRows(site, key));
                         });
                         Objects.requireNonNull(demands.get(key)).addRead(read, rows, aggregates.getAggregates(table));
-                    } catch (UnsupportedAggregationException e) {
+                    } catch (UnsupportedAggregationException | CarpoolException e) {
                         LOG.debug("A read is not counted as demand: {}", e.getMessage());
                     }
                 }
@@ -364,7 +365,7 @@ public final class AggregateSelector {
             }
             choice.aggregate().recordRead(proposal.savings());
             aggregates.addAggregate(choice.aggregate());
-        } catch (UnsupportedAggregationException e) {
+        } catch (UnsupportedAggregationException | CarpoolException e) {
             LOG.debug("An aggregate cannot be built: {}", e.getMessage());
         } finally {
             demand.applyCandidate(proposal.candidate(), triedDates);
@@ -410,7 +411,7 @@ public final class AggregateSelector {
                 if (choice.isPresent()) {
                     return choice;
                 }
-            } catch (UnsupportedAggregationException e) {
+            } catch (UnsupportedAggregationException | CarpoolException e) {
                 LOG.debug("A shape gets no aggregate: {}", e.getMessage());
             }
             demand.reject(seed);

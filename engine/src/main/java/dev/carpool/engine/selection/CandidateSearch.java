@@ -248,6 +248,7 @@ final class CandidateSearch {
                             proposal.dates());
             if (isDerivable
                     && !best.shape().covers(addition)
+                    && union.canLookUp(table.context())
                     && isCorrected(union) == isCorrected(candidate.shape())
                     && shard.getReadableDates(getColumnNames(union)).containsAll(proposal.dates())) {
                 best = estimateCandidate(union, candidate.hasSiteKey(), candidate.periodLength())

@@ -29,6 +29,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -43,6 +44,9 @@ final class TestingReplicas implements ReplicaSource {
             IntRanges.range(Integer.MIN_VALUE, TestingSites.FIRST_DATE + 20),
             IntRanges.range(TestingSites.FIRST_DATE + 20, TestingSites.FIRST_DATE + 45),
             IntRanges.range(TestingSites.FIRST_DATE + 45, Integer.MAX_VALUE));
+
+    /** Returns the reference tables that the hub holds for a version, or null. */
+    volatile Function<Snapshot, LookupTables> references = snapshot -> snapshot;
 
     private final TestingSites sites;
     private final NavigableMap<Long, Snapshot> snapshots = new ConcurrentSkipListMap<>();
@@ -217,7 +221,7 @@ final class TestingReplicas implements ReplicaSource {
 
     @Override
     public LookupTables findReferences(long version) {
-        return snapshots.get(version);
+        return references.apply(snapshots.get(version));
     }
 
     private void addSnapshot() {

@@ -36,7 +36,7 @@ final class QueryProtocol {
 
     private static final int MAX_IDLE_SQL_LENGTH = 16 << 10;
 
-private static final Pattern INSERT_KEYWORD = Pattern.compile("(?i)insert\\s+into");
+    private static final Pattern INSERT_KEYWORD = Pattern.compile("(?i)insert\\s+into");
 
     /** The tokens of the largest message can take 300 MiB. */
     private static final Semaphore LARGE_INSERTS =
@@ -86,9 +86,9 @@ private static final Pattern INSERT_KEYWORD = Pattern.compile("(?i)insert\\s+int
             if (isIdle) {
                 runOrReportError(session::commitImplicitTransaction);
                 isSkippingUntilSync = false;
-// An idle session holds no large text outside its memory account.
-latestSql = latestSql.length() > MAX_IDLE_SQL_LENGTH ? "" : latestSql;
-sendReadyForQuery();
+                // An idle session holds no large text outside its memory account.
+                latestSql = latestSql.length() > MAX_IDLE_SQL_LENGTH ? "" : latestSql;
+                sendReadyForQuery();
             }
         }
     }

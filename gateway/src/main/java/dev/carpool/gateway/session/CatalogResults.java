@@ -25,7 +25,10 @@ final class CatalogResults {
     Iterator<List<@Nullable String>> holdRows(List<List<@Nullable String>> rows) {
         releaseUnusedRows();
         long byteCount = (long) ROW_BYTES * rows.size()
-                + rows.stream().flatMap(List::stream).mapToLong(value -> value == null ? Integer.BYTES : VALUE_BYTES + value.length()).sum();
+                + rows.stream()
+                        .flatMap(List::stream)
+                        .mapToLong(value -> value == null ? Integer.BYTES : VALUE_BYTES + value.length())
+                        .sum();
         memory.addBytes(byteCount);
         Iterator<List<@Nullable String>> iterator = rows.iterator();
         results.add(new CountedRows(iterator, byteCount));

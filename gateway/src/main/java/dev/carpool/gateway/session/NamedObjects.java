@@ -1,6 +1,5 @@
 package dev.carpool.gateway.session;
 
-import java.util.stream.Stream;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import java.util.HashMap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The prepared statements or the portals of a session, within a memory limit. The empty name may be redefined. */
@@ -16,37 +16,51 @@ public final class NamedObjects<T> {
 
     private final Map<String, T> objectsByName = new HashMap<>();
     private final SessionMemory.Account memory;
-private final String noun;
+    private final String noun;
     private final int maxCount;
     private final ToLongFunction<T> lengthFunction;
-private final ToLongFunction<T> bytesFunction;
+    private final ToLongFunction<T> bytesFunction;
     private final ErrorCode missingCode;
     private final ErrorCode duplicateCode;
     private long totalLength;
 
-    private NamedObjects(SessionMemory.Account memory, String noun,
+    private NamedObjects(
+            SessionMemory.Account memory,
+            String noun,
             int maxCount,
-            ToLongFunction<T> lengthFunction, ToLongFunction<T> bytesFunction, ErrorCode missingCode,
+            ToLongFunction<T> lengthFunction,
+            ToLongFunction<T> bytesFunction,
+            ErrorCode missingCode,
             ErrorCode duplicateCode) {
         this.memory = memory;
-this.noun = noun;
+        this.noun = noun;
         this.maxCount = maxCount;
         this.lengthFunction = lengthFunction;
-this.bytesFunction = bytesFunction;
+        this.bytesFunction = bytesFunction;
         this.missingCode = missingCode;
         this.duplicateCode = duplicateCode;
     }
 
-    static NamedObjects<PreparedQuery> forStatements(SessionMemory.Account memory) { return new NamedObjects<>(memory,
+    static NamedObjects<PreparedQuery> forStatements(SessionMemory.Account memory) {
+        return new NamedObjects<>(
+                memory,
                 "prepared statement",
                 10_000,
-                PreparedQuery::getSqlLength, PreparedQuery::estimateHeapBytes,
+                PreparedQuery::getSqlLength,
+                PreparedQuery::estimateHeapBytes,
                 ErrorCode.INVALID_SQL_STATEMENT_NAME,
                 ErrorCode.DUPLICATE_PREPARED_STATEMENT);
     }
 
-    static NamedObjects<Portal> forPortals(SessionMemory.Account memory) { return new NamedObjects<>(memory,
-                "cursor", 100, Portal::getTextLength, Portal::estimateHeapBytes, ErrorCode.INVALID_CURSOR_NAME, ErrorCode.DUPLICATE_CURSOR);
+    static NamedObjects<Portal> forPortals(SessionMemory.Account memory) {
+        return new NamedObjects<>(
+                memory,
+                "cursor",
+                100,
+                Portal::getTextLength,
+                Portal::estimateHeapBytes,
+                ErrorCode.INVALID_CURSOR_NAME,
+                ErrorCode.DUPLICATE_CURSOR);
     }
 
     public T get(String name) {
@@ -71,7 +85,7 @@ this.bytesFunction = bytesFunction;
                     "a session can hold %d %ss with %d characters in all".formatted(maxCount, noun, MAX_TOTAL_LENGTH));
         }
         memory.addBytes(name.length() + bytesFunction.applyAsLong(object));
-objectsByName.put(name, object);
+        objectsByName.put(name, object);
         totalLength += length;
     }
 
@@ -80,7 +94,7 @@ objectsByName.put(name, object);
         T object = objectsByName.remove(name);
         if (object != null) {
             totalLength -= name.length() + lengthFunction.applyAsLong(object);
-memory.addBytes(-name.length() - bytesFunction.applyAsLong(object));
+            memory.addBytes(-name.length() - bytesFunction.applyAsLong(object));
         }
     }
 
@@ -94,9 +108,11 @@ memory.addBytes(-name.length() - bytesFunction.applyAsLong(object));
         }
     }
 
-    Stream<T> streamObjects() { return objectsByName.values().stream(); }
+    Stream<T> streamObjects() {
+        return objectsByName.values().stream();
+    }
 
-void removeIf(Predicate<T> condition) {
+    void removeIf(Predicate<T> condition) {
         List.copyOf(objectsByName.keySet()).stream()
                 .filter(name -> condition.test(get(name)))
                 .forEach(this::remove);

@@ -182,14 +182,18 @@ public final class Portal {
     }
 
     @SuppressWarnings("ReferenceEquality") // An iterator has no value.
-boolean holdsRows(Iterator<?> rows) { return result != null && result.rows() == rows; }
+    boolean holdsRows(Iterator<?> rows) {
+        return result != null && result.rows() == rows;
+    }
 
-/** A portal keeps its prepared statement, also after that is closed. */
-long estimateHeapBytes() {
-return 256 + 2 * getTextLength() + (prepared == null ? 96L * Objects.requireNonNull(fields).size() : prepared.estimateHeapBytes());
-}
+    /** A portal keeps its prepared statement, also after that is closed. */
+    long estimateHeapBytes() {
+        return 256
+                + 2 * getTextLength()
+                + (prepared == null ? 96L * Objects.requireNonNull(fields).size() : prepared.estimateHeapBytes());
+    }
 
-long getTextLength() {
+    long getTextLength() {
         long length =
                 statement instanceof SessionStatement.Query query ? query.sql().length() : 0;
         return length

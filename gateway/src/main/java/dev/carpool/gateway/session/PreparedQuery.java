@@ -35,12 +35,15 @@ public record PreparedQuery(
     }
 
     /** The text is held twice: as the message, and as the query or its comments. */
-long estimateHeapBytes() {
-String sql = source.messageSql();
-return 256 + (sql.chars().allMatch(character -> character <= 0xFF) ? 2L : 4L) * sql.length() + 32L * parameterTypes.size() + (fields == null ? 0 : 96L * fields.size());
-}
+    long estimateHeapBytes() {
+        String sql = source.messageSql();
+        return 256
+                + (sql.chars().allMatch(character -> character <= 0xFF) ? 2L : 4L) * sql.length()
+                + 32L * parameterTypes.size()
+                + (fields == null ? 0 : 96L * fields.size());
+    }
 
-/** Returns whether the statement uses a parameter other than as the array of ANY, ALL or unnest, which ignore its bounds. */
+    /** Returns whether the statement uses a parameter other than as the array of ANY, ALL or unnest, which ignore its bounds. */
     public boolean mayReadBounds(int parameterNumber) {
         if (!(statement() instanceof SessionStatement.Query query)) {
             return true;

@@ -58,9 +58,9 @@ import org.jspecify.annotations.Nullable;
 /** The SQL state of one PostgreSQL connection. Only {@link #requestCancel} and {@link #getActivity} may be called from another thread. */
 public final class Session implements AutoCloseable {
     private final SessionMemory.Account memory;
-private final NamedObjects<PreparedQuery> statements;
-private final NamedObjects<Portal> portals;
-private final CatalogResults catalogResults;
+    private final NamedObjects<PreparedQuery> statements;
+    private final NamedObjects<Portal> portals;
+    private final CatalogResults catalogResults;
     private final List<Portal> runningPortals = new ArrayList<>();
     private final QueryService service;
     private final CatalogDatabase catalog;
@@ -107,10 +107,10 @@ private final CatalogResults catalogResults;
         this.service = service;
         this.catalog = catalog;
         this.client = client;
-memory = SessionMemory.PROCESS.createAccount(client.user().name());
-statements = NamedObjects.forStatements(memory);
-portals = NamedObjects.forPortals(memory);
-catalogResults = new CatalogResults(memory, portals);
+        memory = SessionMemory.PROCESS.createAccount(client.user().name());
+        statements = NamedObjects.forStatements(memory);
+        portals = NamedObjects.forPortals(memory);
+        catalogResults = new CatalogResults(memory, portals);
         settings = new SessionSettings(
                 client.user().name(), convertStoredDefaults(client.user().settings()), client.startupSettings());
         relations = new SessionRelations(client.user(), service, settings, client.audit());
@@ -175,7 +175,7 @@ catalogResults = new CatalogResults(memory, portals);
 
     /** Call it when the session starts to wait for its client. */
     public void markIdle() {
-catalogResults.releaseUnusedRows();
+        catalogResults.releaseUnusedRows();
         activity = activity.awaitClient(settings, getStatus());
     }
 
@@ -199,8 +199,10 @@ catalogResults.releaseUnusedRows();
     /** Releases the session's rows and files. */
     @Override
     public void close() {
-try (memory) {finishStatement();
-        relations.close();}
+        try (memory) {
+            finishStatement();
+            relations.close();
+        }
     }
 
     /** Call it once a statement's rows have been sent. */

@@ -35,7 +35,8 @@ final class SessionMemory {
 
         /** Throws OUT_OF_MEMORY if the bytes do not fit. A negative number releases some. */
         void addBytes(long addedBytes) {
-            long countedBytes = Math.max(byteCount + addedBytes, UNCOUNTED_BYTES) - Math.max(byteCount, UNCOUNTED_BYTES);
+            long countedBytes =
+                    Math.max(byteCount + addedBytes, UNCOUNTED_BYTES) - Math.max(byteCount, UNCOUNTED_BYTES);
             if (countedBytes != 0) {
                 addUserBytes(userName, countedBytes);
             }

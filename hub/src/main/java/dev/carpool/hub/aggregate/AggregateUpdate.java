@@ -2,6 +2,7 @@ package dev.carpool.hub.aggregate;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.hub.store.TransferConsumers;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -17,6 +18,9 @@ public final class AggregateUpdate {
     final CompletableFuture<Optional<AggregateRevision>> result = new CompletableFuture<>();
 
     final TransferConsumers readers = new TransferConsumers();
+
+    /** Those of the first reader that has any. A background read starts an update without them. */
+    final CompletableFuture<List<Long>> queryIds = new CompletableFuture<>();
 
     private final AtomicBoolean isStarted = new AtomicBoolean();
 

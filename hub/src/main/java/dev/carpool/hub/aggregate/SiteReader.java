@@ -228,6 +228,11 @@ final class SiteReader implements SiteInputReader {
                         catalog, state, inputs, missingDates, context.version(), access.updater().referenceVersion),
                 clock.getNanos());
         for (AggregateUpdate update : updates) {
+            if (!update.result.isDone()
+                    && !update.queryIds.isDone()
+                    && !context.getQueryIds(siteId).isEmpty()) {
+                update.queryIds.complete(context.getQueryIds(siteId));
+            }
             if (update.addReader(context.version())) {
                 access.updater()
                         .startUpdate(
@@ -345,7 +350,8 @@ final class SiteReader implements SiteInputReader {
                                 .map(entry -> new ColumnRange(
                                         entry.getKey().table(), entry.getKey().columns(), entry.getValue()))
                                 .toList(),
-                        context);
+                        context,
+                        update.queryIds);
     }
 
     private Optional<List<AggregateRevision>> awaitRevisions(List<AggregateUpdate> updates) {

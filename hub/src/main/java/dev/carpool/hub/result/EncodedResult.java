@@ -71,6 +71,10 @@ public final class EncodedResult implements AutoCloseable {
         return Collections.unmodifiableList(payloads);
     }
 
+    long getByteCount() {
+        return payloads.getByteCount();
+    }
+
     public long getRowCount() {
         return rowCount;
     }

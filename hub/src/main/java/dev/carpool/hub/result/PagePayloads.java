@@ -29,6 +29,10 @@ final class PagePayloads extends AbstractList<byte[]> implements AutoCloseable {
         this.directory = directory;
     }
 
+    long getByteCount() {
+        return heapBytes + offsets.getLast();
+    }
+
     boolean isOnHeap() {
         return file == null;
     }

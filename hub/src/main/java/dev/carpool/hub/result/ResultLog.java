@@ -44,6 +44,9 @@ public final class ResultLog implements AutoCloseable {
     private static final String SUFFIX = ".pages";
     private static final int MAX_WAITING_PAGES = 16_384;
     private static final long MAX_SEGMENT_BYTES = 64 << 20;
+    /** Space is freed by whole segments, so a small log has small ones. */
+    private static final int MIN_SEGMENT_COUNT = 8;
+
     private static final Duration MAX_SEGMENT_AGE = Duration.ofMinutes(5);
     private static final long SCRUB_BYTES_PER_CALL = 8 << 20;
     private static final long SCRUB_BYTES_PER_READ = 4096;
@@ -55,6 +58,7 @@ public final class ResultLog implements AutoCloseable {
     private final Map<ResultPage.Key, ResultSegment.Location> index = new ConcurrentHashMap<>();
     private final Deque<Segment> segments = new ArrayDeque<>();
     private final WriteTracker writes;
+    private final ResultSpace space;
     private final Thread writer =
             Thread.ofPlatform().daemon().name("result-log").unstarted(this::runWriter);
     private @Nullable FileChannel channel;
@@ -89,6 +93,7 @@ public final class ResultLog implements AutoCloseable {
         this.options = options;
         this.nanoClock = nanoClock;
         this.writes = writes;
+        this.space = new ResultSpace(options, nanoClock);
     }
 
     /** Opens or creates a log, and indexes the pages that it holds. */
@@ -108,6 +113,7 @@ public final class ResultLog implements AutoCloseable {
             throw new CarpoolException(
                     ErrorCode.IO_ERROR, "Cannot open results: directory=%s: %s".formatted(options.directory, e), e);
         }
+        log.space.setFileBytes(log.totalBytes);
         log.writer.start();
         return log;
     }
@@ -126,6 +132,10 @@ public final class ResultLog implements AutoCloseable {
 
     public Optional<String> findStall() {
         return writes.findStall();
+    }
+
+    ResultSpace getSpace() {
+        return space;
     }
 
     Set<ResultPage.Key> getKeys() {
@@ -229,6 +239,7 @@ public final class ResultLog implements AutoCloseable {
                 }
                 try (var _ = writes.beginWrite()) {
                     rotateSegments();
+                    space.setFileBytes(totalBytes);
                     if (!batch.isEmpty()) {
                         writeBatch(batch);
                     }
@@ -250,13 +261,14 @@ public final class ResultLog implements AutoCloseable {
         Segment segment = segments.getLast();
         Map<ResultPage.Key, ResultSegment.Location> written = new HashMap<>();
         for (Append append : batch) {
-            if (totalBytes + append.page.payload().length > options.maxBytes) {
+            if (!space.tryAddPage(append.page.key().resultId(), append.page.payload().length)) {
                 append.durable.completeExceptionally(new CarpoolException(
                         ErrorCode.DISK_FULL,
                         "Unexpired results fill the hub's limit: result.disk_mib=" + (options.maxBytes >> 20)));
             } else {
                 written.put(append.page.key(), ResultSegment.append(output, segment.file, append.page));
                 totalBytes += output.position() - segment.byteCount;
+                space.setFileBytes(totalBytes);
                 segment.byteCount = output.position();
                 segment.writtenAtNanos = nanoClock.getAsLong();
             }
@@ -279,7 +291,7 @@ public final class ResultLog implements AutoCloseable {
     private void rotateSegments() throws IOException {
         long now = nanoClock.getAsLong();
         if (channel != null
-                && (segments.getLast().byteCount >= MAX_SEGMENT_BYTES
+                && (segments.getLast().byteCount >= Math.min(MAX_SEGMENT_BYTES, options.maxBytes / MIN_SEGMENT_COUNT)
                         || now - channelOpenedAtNanos >= MAX_SEGMENT_AGE.toNanos())) {
             closeChannel();
         }

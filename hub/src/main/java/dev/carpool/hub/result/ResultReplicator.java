@@ -1,9 +1,12 @@
 package dev.carpool.hub.result;
 
+import dev.carpool.core.fairness.WorkOwner;
 import dev.carpool.protocol.HedgedCalls;
 import dev.carpool.protocol.HubCaller;
 import dev.carpool.protocol.HubMethods;
+import dev.carpool.protocol.ReserveResult;
 import dev.carpool.protocol.ResultPage;
+import dev.carpool.transport.rpc.Empty;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,6 +24,8 @@ public final class ResultReplicator {
     private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(60);
     private static final long BATCH_BYTES = 512 << 10;
     private static final int MAX_BATCH_PAGE_COUNT = 32;
+
+    private static final CompletableFuture<Empty> RESERVED = CompletableFuture.completedFuture(Empty.INSTANCE);
 
     private final String hubName;
     private final ResultLog log;
@@ -51,9 +56,41 @@ public final class ResultReplicator {
         return log.appendPage(page).thenRun(() -> repairer.recordCopy(page.key(), sourceHub));
     }
 
+    /** Keeps space for the second copy of a large result. Throws DISK_FULL if it does not fit. */
+    public Empty reserveCopy(ReserveResult request) {
+        log.getSpace().reserveResult(request);
+        return Empty.INSTANCE;
+    }
+
+    /** A result of several batches gets its space on both hubs before either stores a page. */
     private CompletableFuture<List<String>> storePages(
             String resultId, EncodedResult result, List<String> replicaHubs) {
-        CompletableFuture<Void> local = storeBatches(resultId, result, 0, log::appendPage);
+        if (result.getByteCount() <= BATCH_BYTES) {
+            return storeCopies(resultId, result, replicaHubs, _ -> RESERVED, RESERVED);
+        }
+        ReserveResult request =
+                new ReserveResult(resultId, WorkOwner.getCurrent().share().id(), result.getByteCount());
+        CompletableFuture<Empty> replicaReserved = replicaHubs.isEmpty() ? RESERVED : new CompletableFuture<>();
+        return CompletableFuture.completedFuture(request)
+                .thenApply(this::reserveCopy)
+                .thenCompose(_ -> storeCopies(
+                        resultId,
+                        result,
+                        replicaHubs,
+                        hub -> peers.call(hub, ReserveResult.METHOD, request, PAGE_TIMEOUT)
+                                .thenApplyAsync(replicaReserved::complete, Thread::startVirtualThread),
+                        replicaReserved))
+                .whenComplete((_, _) -> log.getSpace().releaseResult(resultId));
+    }
+
+    /** The local copy is stored once {@code localStart} has completed. That fails here if no replica stores its own. */
+    private CompletableFuture<List<String>> storeCopies(
+            String resultId,
+            EncodedResult result,
+            List<String> replicaHubs,
+            Function<String, CompletableFuture<?>> reserveReplica,
+            CompletableFuture<Empty> localStart) {
+        CompletableFuture<Void> local = localStart.thenCompose(_ -> storeBatches(resultId, result, 0, log::appendPage));
         if (replicaHubs.isEmpty()) {
             return local.thenApply(_ -> List.of(hubName));
         }
@@ -63,13 +100,20 @@ public final class ResultReplicator {
                         hedgeDelay,
                         hub -> trackOverdue(
                                 hub,
-                                storeBatches(
+                                reserveReplica
+                                        .apply(hub)
+                                        .thenCompose(_ -> storeBatches(
                                                 resultId,
                                                 result,
                                                 0,
-                                                page -> peers.call(hub, HubMethods.STORE_PAGE, page, PAGE_TIMEOUT))
+                                                page -> peers.call(hub, HubMethods.STORE_PAGE, page, PAGE_TIMEOUT)))
                                         .thenApply(_ -> hub),
                                 hedgeDelay))
+                .whenComplete((_, error) -> {
+                    if (error != null) {
+                        localStart.completeExceptionally(error);
+                    }
+                })
                 .thenCombine(local, (replicaHub, _) -> List.of(hubName, replicaHub));
     }
 

@@ -7,6 +7,7 @@ import dev.carpool.core.config.QuerySettings;
 import dev.carpool.core.config.Settings;
 import dev.carpool.protocol.HubCaller;
 import dev.carpool.protocol.HubMethods;
+import dev.carpool.protocol.ReserveResult;
 import dev.carpool.transport.PeriodicTasks;
 import dev.carpool.transport.rpc.Empty;
 import dev.carpool.transport.rpc.RpcHandlers;
@@ -49,6 +50,7 @@ public final class ResultService implements AutoCloseable {
         handlers.restrictTo(topology::isCoordinator)
                 .register(HubMethods.READ_PAGE, (key, _) -> resultLog.readPage(key));
         handlers.restrictTo(topology::isHub)
+                .register(ReserveResult.METHOD, (request, _) -> replicator.reserveCopy(request))
                 .registerAsync(
                         HubMethods.STORE_PAGE,
                         (page, call) ->

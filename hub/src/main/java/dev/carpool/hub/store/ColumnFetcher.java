@@ -26,12 +26,14 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -82,7 +84,15 @@ final class ColumnFetcher {
             CompletableFuture<Long> result,
             TransferConsumers consumers,
             boolean isBackground,
-            AtomicBoolean isAwaited) {}
+            AtomicBoolean isAwaited,
+            AtomicReference<List<Long>> queryIds) {
+        /** Lets a background transfer pass the gate. Unless it has been sent, the site gives it the queries' priority. */
+        void promote(List<Long> awaitingQueryIds) {
+            queryIds.updateAndGet(current -> current.isEmpty() ? awaitingQueryIds : current);
+            isAwaited.set(true);
+            start.complete(true);
+        }
+    }
 
     private record ColumnStep(List<String> givenColumns, List<String> addedColumns) {}
 
@@ -113,6 +123,15 @@ final class ColumnFetcher {
      * @param abandoned completes when the caller no longer needs the parts. A transfer without a consumer is cancelled.
      */
     void fetchPartitions(List<ColumnPartition> partitions, ReadContext context, CompletableFuture<?> abandoned) {
+        fetchPartitions(partitions, context, abandoned, new CompletableFuture<>());
+    }
+
+    /** {@code joinedQueryIds} completes when queries start to wait for the caller. */
+    void fetchPartitions(
+            List<ColumnPartition> partitions,
+            ReadContext context,
+            CompletableFuture<?> abandoned,
+            CompletableFuture<List<Long>> joinedQueryIds) {
         // The site refuses a dropped column, also as a given one, and the state keeps it until its head advances.
         if (site.getState().tables().entrySet().stream()
                 .anyMatch(entry -> !entry.getValue().getLog().startVersions().keySet().stream()
@@ -126,6 +145,7 @@ final class ColumnFetcher {
                     startLog(table, tablePartitions, context);
                     awaited.addAll(startTransfers(table, tablePartitions, context));
                 });
+        var _ = joinedQueryIds.thenAccept(queryIds -> awaited.forEach(transfer -> transfer.promote(queryIds)));
         var _ = abandoned.thenRun(
                 () -> awaited.forEach(transfer -> transfer.consumers().removeConsumer()));
         site.runTransfer(
@@ -178,8 +198,7 @@ final class ColumnFetcher {
                     streamTransfers(table, entry.getKey()).toList();
             for (RunningTransfer transfer : overlapping) {
                 transfer.consumers().addConsumer();
-                transfer.isAwaited().set(true);
-                transfer.start().complete(true);
+                transfer.promote(context.getQueryIds(site.siteId));
             }
             awaited.addAll(overlapping);
             if (overlapping.isEmpty() && context.version() <= state.headVersion()) {
@@ -201,6 +220,7 @@ final class ColumnFetcher {
                 CompletableFuture<Boolean> start = new CompletableFuture<>();
 
                 AtomicBoolean isAwaited = new AtomicBoolean(!isBackground);
+                AtomicReference<List<Long>> queryIds = new AtomicReference<>(context.getQueryIds(site.siteId));
                 RunningTransfer transfer = new RunningTransfer(
                         start,
                         BlockingTasks.startTask(() -> {
@@ -208,11 +228,19 @@ final class ColumnFetcher {
                             backgroundGate.awaitOpen(() -> isAwaited.get() || consumers.abandoned.isDone());
                             return consumers.abandoned.isDone()
                                     ? 0
-                                    : runTransfer(state, request, ranges, context, consumers, isAwaited::get);
+                                    : runTransfer(
+                                            state,
+                                            request,
+                                            ranges,
+                                            context,
+                                            Objects.requireNonNull(queryIds.get()),
+                                            consumers,
+                                            isAwaited::get);
                         }),
                         consumers,
                         isBackground,
-                        isAwaited);
+                        isAwaited,
+                        queryIds);
                 scheduleStart(transfer);
                 awaited.add(transfer);
                 transfers.put(request, transfer);
@@ -281,14 +309,15 @@ final class ColumnFetcher {
             ColumnRequest request,
             List<RequestedDates> ranges,
             ReadContext context,
+            List<Long> queryIds,
             TransferConsumers consumers,
             BooleanSupplier isAwaited) {
         SiteTable key = new SiteTable(site.siteId, request.table());
         TransferModels models = modelCache.takeModels(key);
         Transfer transfer;
         try {
-            transfer = consumers.awaitRequest(gateway.fetchColumns(
-                    site.siteId, request.withModelId(models.getId()), context.getQueryIds(site.siteId)));
+            transfer = consumers.awaitRequest(
+                    gateway.fetchColumns(site.siteId, request.withModelId(models.getId()), queryIds));
         } catch (CancellationException e) {
             return 0;
         }
@@ -321,7 +350,7 @@ final class ColumnFetcher {
                     rowCount,
                     byteCount,
                     estimatedBytes,
-                    context.getQueryIds(site.siteId).size());
+                    queryIds.size());
         }
         return byteCount;
     }

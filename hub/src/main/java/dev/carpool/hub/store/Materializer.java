@@ -87,15 +87,25 @@ public final class Materializer implements PolicySite {
 
     /** Describes an aggregate transfer that the given columns would avoid. */
     public Miss createMiss(Collection<ColumnRange> columns, ReadContext context) {
-        return new Miss(settings.materialization() == Materialization.NEVER ? List.of() : columns, context);
+        return createMiss(columns, context, new CompletableFuture<>());
+    }
+
+    /** {@code joinedQueryIds} completes when queries start to wait for a transfer that may have begun without any. */
+    public Miss createMiss(
+            Collection<ColumnRange> columns, ReadContext context, CompletableFuture<List<Long>> joinedQueryIds) {
+        return new Miss(
+                settings.materialization() == Materialization.NEVER ? List.of() : columns, context, joinedQueryIds);
     }
 
     /** One aggregate transfer. Its methods may wait for the site. */
     public final class Miss {
         private final Collection<ColumnRange> columns;
         private final ReadContext context;
+        private final CompletableFuture<List<Long>> joinedQueryIds;
 
-        private Miss(Collection<ColumnRange> columns, ReadContext context) {
+        private Miss(
+                Collection<ColumnRange> columns, ReadContext context, CompletableFuture<List<Long>> joinedQueryIds) {
+            this.joinedQueryIds = joinedQueryIds;
             this.columns = columns;
             this.context = context;
         }
@@ -133,7 +143,7 @@ public final class Materializer implements PolicySite {
                 long byteCount = ColumnPartition.sumBytes(partitions);
                 awaitedBytes.addAndGet(byteCount);
                 try {
-                    fetcher.fetchPartitions(partitions, context, abandoned);
+                    fetcher.fetchPartitions(partitions, context, abandoned, joinedQueryIds);
                 } finally {
                     awaitedBytes.addAndGet(-byteCount);
                 }

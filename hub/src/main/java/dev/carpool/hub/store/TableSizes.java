@@ -156,7 +156,8 @@ final class TableSizes {
         double previousBits = estimateRowBits(names);
         for (String name : addedNames) {
             names.add(name);
-            double bits = estimateRowBits(names);
+            // The estimate of the pairing can fall when a column is added, but no column makes a transfer smaller.
+            double bits = Math.max(previousBits, estimateRowBits(names));
             addedBits.put(name, bits - previousBits);
             previousBits = bits;
         }

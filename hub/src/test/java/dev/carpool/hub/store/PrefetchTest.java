@@ -2,11 +2,17 @@ package dev.carpool.hub.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Slice;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,6 +57,40 @@ class PrefetchTest {
                 }
             }
             assertThat(hub.gateway.fetches).hasSize(12 / period);
+        }
+    }
+
+    /** The virtual clock stands still, so the gate never opens by itself. */
+    @Test
+    @Timeout(120)
+    void aQueryThatJoinsAPrefetchOfColumnsPassesTheGateWithItsOwnPriority() throws InterruptedException {
+        try (TestingHub hub = new TestingHub(sources, TestingHub.COLUMNS, directory)) {
+            Slice slice = new Slice(
+                    TestingDefinitions.define(
+                            List.of(TestingDefinitions.DAY, TestingDefinitions.PRODUCT), TestingDefinitions.MAX),
+                    SITE,
+                    IntRanges.ALL);
+            hub.gateway.columnGate =
+                    CompletableFuture.failedFuture(new CarpoolException(ErrorCode.IO_ERROR, "Injected failure"));
+            for (int round = 0; round < 5; round++) {
+                hub.verifyRead(slice, announceVersion(hub));
+            }
+            assertThat(hub.gateway.columnRequests).as("copying is suspended").isEmpty();
+            hub.gateway.columnGate = CompletableFuture.completedFuture(true);
+            hub.gateway.columnQueryIds.clear();
+            hub.nanos.addAndGet(TimeUnit.SECONDS.toNanos(31));
+            IntStream.range(0, 2000).forEach(index -> sources.insert(1, index % TestingSources.DAY_COUNT));
+            hub.store.setBurstRunning(true);
+            CompletableFuture<?> prefetch = hub.store.advanceSites(SITE, sources.getVersion());
+            while (hub.store.getSites().getSite(1).materializer().getPendingBytes() == 0) {
+                assertThat(prefetch).isNotDone();
+                Thread.sleep(1);
+            }
+
+            hub.verifyRead(slice, sources.getVersion());
+
+            assertThat(hub.gateway.columnQueryIds).isNotEmpty().allMatch(List.of(1L)::equals);
+            prefetch.join();
         }
     }
 

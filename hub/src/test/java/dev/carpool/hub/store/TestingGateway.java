@@ -63,6 +63,7 @@ final class TestingGateway implements SiteGateway, ReferenceStore {
     final Map<Integer, CompletableFuture<Boolean>> transferGates = new ConcurrentHashMap<>();
     final CompletableFuture<Boolean> firstFetch = new CompletableFuture<>();
     final CompletableFuture<CompletableFuture<Transfer>> firstColumnTransfer = new CompletableFuture<>();
+    final List<List<Long>> columnQueryIds = new CopyOnWriteArrayList<>();
     final List<ColumnRequest> columnRequests = new CopyOnWriteArrayList<>();
 
     /** The column requests that have been sent, whether or not they have passed {@link #columnGate}. */
@@ -175,6 +176,7 @@ final class TestingGateway implements SiteGateway, ReferenceStore {
             }
             return new Transfer(sources.incarnations.get(siteId), countBytes(chunks));
         });
+        columnQueryIds.add(queryIds);
         firstColumnTransfer.complete(result);
         sentColumnRequests.add(request);
         return result;

@@ -47,13 +47,19 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private static final String BEARER_PREFIX = "Bearer ";
     private static final int MAX_PIPELINED_REQUESTS = 128;
     /** A smaller response is never refused. A socket's own buffers take it, unless the client pipelines requests. */
-private static final int MAX_UNCOUNTED_RESPONSE_BYTES = 16 << 10;
+    private static final int MAX_UNCOUNTED_RESPONSE_BYTES = 16 << 10;
 
-private static final User AUTHORITY_USER =
+    private static final User AUTHORITY_USER =
             new User("certificate authority", User.UserRole.OPERATOR, 0, "", "", null, Map.of(), Privileges.ALL);
 
     /** The state that all connections of a server share. */
-    record Shared(Routes routes, LiveUsers users, int siteId, int maxBodyBytes, BodyBudget bodyBudget, ResponseBudget responseBudget) {}
+    record Shared(
+            Routes routes,
+            LiveUsers users,
+            int siteId,
+            int maxBodyBytes,
+            BodyBudget bodyBudget,
+            ResponseBudget responseBudget) {}
 
     /**
      * The result of an authentication.
@@ -73,9 +79,9 @@ private static final User AUTHORITY_USER =
         User bodyOwner;
 
         String userName = "";
-boolean isRead;
-volatile boolean isWriting;
-boolean isAuthorized;
+        boolean isRead;
+        volatile boolean isWriting;
+        boolean isAuthorized;
         boolean refused;
         boolean keepAlive;
     }
@@ -165,8 +171,8 @@ boolean isAuthorized;
         } else {
             boolean isRead = method.equals("GET");
             exchange.isRead = isRead;
-exchange.userName = user == null ? "" : user.name();
-exchange.isAuthorized = user != null;
+            exchange.userName = user == null ? "" : user.name();
+            exchange.isAuthorized = user != null;
             exchange.bodyOwner = isRead || access == Access.PUBLIC ? null : user;
             exchange.action = body -> {
                 while (true) {
@@ -326,22 +332,35 @@ exchange.isAuthorized = user != null;
     }
 
     private ChannelFuture writeResponse(ChannelHandlerContext context, Exchange exchange, HttpResponse response) {
-    FullHttpResponse message = response.toNettyResponse();
-    ResponseBudget.Reservation reservation = null;
-    int byteCount = message.content().readableBytes();
-    if (byteCount > MAX_UNCOUNTED_RESPONSE_BYTES) {
-        reservation = shared.responseBudget().reserveBytes(exchange.userName, byteCount, exchange.isRead, () -> TcpListener.closeWithoutTlsAlert(context.channel())).orElse(null);
-        if (reservation == null) {
-            return writeResponse(context, exchange, HttpResponse.error(new CarpoolException(ErrorCode.INSUFFICIENT_RESOURCES, "Unread responses fill the server's buffer limit; repeat the request later")));
+        FullHttpResponse message = response.toNettyResponse();
+        ResponseBudget.Reservation reservation = null;
+        int byteCount = message.content().readableBytes();
+        if (byteCount > MAX_UNCOUNTED_RESPONSE_BYTES) {
+            reservation = shared.responseBudget()
+                    .reserveBytes(
+                            exchange.userName,
+                            byteCount,
+                            exchange.isRead,
+                            () -> TcpListener.closeWithoutTlsAlert(context.channel()))
+                    .orElse(null);
+            if (reservation == null) {
+                return writeResponse(
+                        context,
+                        exchange,
+                        HttpResponse.error(new CarpoolException(
+                                ErrorCode.INSUFFICIENT_RESOURCES,
+                                "Unread responses fill the server's buffer limit; repeat the request later")));
+            }
         }
+        exchange.statusListener.accept(response.getStatus());
+        message.headers().set("connection", exchange.keepAlive ? "keep-alive" : "close");
+        exchange.isWriting = true;
+        return reservation == null
+                ? context.writeAndFlush(message)
+                : ResponseWriter.writeResponse(context, message, reservation);
     }
-    exchange.statusListener.accept(response.getStatus());
-    message.headers().set("connection", exchange.keepAlive ? "keep-alive" : "close");
-    exchange.isWriting = true;
-    return reservation == null ? context.writeAndFlush(message) : ResponseWriter.writeResponse(context, message, reservation);
-}
 
-private void updateIdleState(ChannelHandlerContext context) {
+    private void updateIdleState(ChannelHandlerContext context) {
         boolean isIdle = Stream.concat(Stream.ofNullable(receivingExchange), completeExchanges.stream())
                 .noneMatch(exchange -> exchange.isAuthorized);
         TcpListener.setEvictable(context.channel(), isIdle);

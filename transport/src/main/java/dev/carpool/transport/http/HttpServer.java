@@ -33,18 +33,29 @@ public final class HttpServer implements AutoCloseable {
 
     /** Returns once the server listens. An httpPort of 0 selects a free port. */
     public static HttpServer start(NodeConfig config, LiveUsers users, Routes routes) {
-        return start(config, users, routes, ConnectionLimit.PROCESS, Runtime.getRuntime().maxMemory() / 4);
+        return start(
+                config,
+                users,
+                routes,
+                ConnectionLimit.PROCESS,
+                Runtime.getRuntime().maxMemory() / 4);
     }
 
-    static HttpServer start(NodeConfig config, LiveUsers users, Routes routes, ConnectionLimit connectionLimit, long maxResponseBytes) {
+    static HttpServer start(
+            NodeConfig config, LiveUsers users, Routes routes, ConnectionLimit connectionLimit, long maxResponseBytes) {
         Supplier<SslContext> tls =
                 isEncrypted(config.listenHost()) ? TlsContexts.createServerContext(config.tls()) : null;
         if (config.role() == Role.SITE) {
             routes.add("DELETE", "/v1/users/{name}", Access.OPERATOR, request -> removeUser(users, request));
         }
         int maxBodyBytes = config.settings().get(TransportSettings.HTTP_MAX_BODY_BYTES);
-        HttpConnection.Shared shared =
-                new HttpConnection.Shared(routes, users, config.siteId(), maxBodyBytes, new BodyBudget(maxBodyBytes), new ResponseBudget(maxResponseBytes, System::nanoTime));
+        HttpConnection.Shared shared = new HttpConnection.Shared(
+                routes,
+                users,
+                config.siteId(),
+                maxBodyBytes,
+                new BodyBudget(maxBodyBytes),
+                new ResponseBudget(maxResponseBytes, System::nanoTime));
         return new HttpServer(TcpListener.bind(
                 config.role(), config.listenHost(), config.httpPort(), connectionLimit, channel -> {
                     if (tls != null) {

@@ -4,7 +4,6 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -75,7 +74,8 @@ final class ResponseBudget {
      *
      * @param isRepeatable false if the request has had an effect, so that its response must not be refused
      */
-    Optional<Reservation> reserveBytes(String userName, long byteCount, boolean isRepeatable, Runnable closeConnection) {
+    Optional<Reservation> reserveBytes(
+            String userName, long byteCount, boolean isRepeatable, Runnable closeConnection) {
         List<Reservation> evicted = new ArrayList<>();
         try {
             synchronized (this) {
@@ -105,7 +105,9 @@ final class ResponseBudget {
         Map.Entry<String, Long> largest = Collections.max(byteCountsByUser.entrySet(), Map.Entry.comparingByValue());
         return isRepeatable && largest.getValue() <= 2 * byteCountsByUser.getOrDefault(userName, 0L)
                 ? Optional.empty()
-                : reservations.stream().filter(other -> other.userName.equals(largest.getKey())).findFirst();
+                : reservations.stream()
+                        .filter(other -> other.userName.equals(largest.getKey()))
+                        .findFirst();
     }
 
     @GuardedBy("this")

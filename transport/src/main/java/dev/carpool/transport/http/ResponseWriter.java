@@ -26,9 +26,11 @@ final class ResponseWriter {
     }
 
     /** Releases the reservation when the write ends. */
-    static ChannelFuture writeResponse(ChannelHandlerContext context, FullHttpResponse response, ResponseBudget.Reservation reservation) {
+    static ChannelFuture writeResponse(
+            ChannelHandlerContext context, FullHttpResponse response, ResponseBudget.Reservation reservation) {
         ResponseWriter writer = new ResponseWriter(context, response.content(), reservation);
-        var _ = context.write(new DefaultHttpResponse(response.protocolVersion(), response.status(), response.headers()));
+        var _ = context.write(
+                new DefaultHttpResponse(response.protocolVersion(), response.status(), response.headers()));
         writer.writeChunk();
         return writer.written.addListener(_ -> {
             reservation.release();
@@ -38,7 +40,8 @@ final class ResponseWriter {
 
     private void writeChunk() {
         ByteBuf chunk = body.readRetainedSlice(Math.min(CHUNK_BYTES, body.readableBytes()));
-        var _ = context.writeAndFlush(body.isReadable() ? new DefaultHttpContent(chunk) : new DefaultLastHttpContent(chunk))
+        var _ = context.writeAndFlush(
+                        body.isReadable() ? new DefaultHttpContent(chunk) : new DefaultLastHttpContent(chunk))
                 .addListener(result -> {
                     if (!result.isSuccess()) {
                         var _ = written.setFailure(result.cause());

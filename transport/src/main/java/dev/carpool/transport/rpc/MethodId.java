@@ -26,6 +26,7 @@ public enum MethodId {
     RELEASE_WINDOW(142),
 
     STORE_PAGE(39),
+    RESERVE_RESULT(250),
     READ_PAGE(40),
     PROBE_SITE(41),
     PUSH_PARTIAL_RESULTS(143),

@@ -1,9 +1,5 @@
 package dev.carpool.transport.http;
 
-import java.lang.management.BufferPoolMXBean;
-import java.lang.management.ManagementFactory;
-import java.util.Arrays;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.core.CarpoolException;
@@ -20,6 +16,8 @@ import dev.carpool.transport.security.Credentials;
 import dev.carpool.transport.security.LiveUsers;
 import dev.carpool.transport.security.TlsContexts;
 import java.io.IOException;
+import java.lang.management.BufferPoolMXBean;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
@@ -30,9 +28,11 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -46,9 +46,9 @@ final class HttpServerTest {
     record Submission(String sql, long timeoutMs) {}
 
     /** More than the buffers of a loopback connection. */
-private static final int LARGE_BODY_BYTES = 32 << 20;
+    private static final int LARGE_BODY_BYTES = 32 << 20;
 
-private static final List<User> USERS = List.of(
+    private static final List<User> USERS = List.of(
             Credentials.createUser("analyst", User.UserRole.ANALYST, 0, "analyst", "password"),
             Credentials.createUser("source-7", User.UserRole.SOURCE, 7, "source-7", "password"),
             Credentials.createUser("source-8", User.UserRole.SOURCE, 8, "source-8", "password"));
@@ -270,37 +270,47 @@ private static final List<User> USERS = List.of(
     }
 
     @Test
-void unreadResponsesTakeLittleDirectMemoryAndYieldToAnotherUser() throws IOException {
-    byte[] body = new byte[LARGE_BODY_BYTES];
-    new Random(1).nextBytes(body);
-    routes.add("GET", "/large", Access.QUERY, _ -> HttpResponse.of(200, "text/plain", body));
-    routes.add("GET", "/other", Access.WRITE, _ -> HttpResponse.of(200, "text/plain", body));
-    try (HttpServer server = startServer("127.0.0.1");
-            Socket first = beginResponse(server, "/large", "analyst");
-            Socket second = beginResponse(server, "/large", "analyst")) {
-        assertThat(ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream().mapToLong(BufferPoolMXBean::getMemoryUsed).sum()).isLessThan(LARGE_BODY_BYTES);
+    void unreadResponsesTakeLittleDirectMemoryAndYieldToAnotherUser() throws IOException {
+        byte[] body = new byte[LARGE_BODY_BYTES];
+        new Random(1).nextBytes(body);
+        routes.add("GET", "/large", Access.QUERY, _ -> HttpResponse.of(200, "text/plain", body));
+        routes.add("GET", "/other", Access.WRITE, _ -> HttpResponse.of(200, "text/plain", body));
+        try (HttpServer server = startServer("127.0.0.1");
+                Socket first = beginResponse(server, "/large", "analyst");
+                Socket second = beginResponse(server, "/large", "analyst")) {
+            assertThat(ManagementFactory.getPlatformMXBeans(BufferPoolMXBean.class).stream()
+                            .mapToLong(BufferPoolMXBean::getMemoryUsed)
+                            .sum())
+                    .isLessThan(LARGE_BODY_BYTES);
 
-        try (Socket other = beginResponse(server, "/other", "source-7")) {
-            byte[] received = other.getInputStream().readAllBytes();
-            assertThat(Arrays.mismatch(received, received.length - body.length, received.length, body, 0, body.length)).isEqualTo(-1);
+            try (Socket other = beginResponse(server, "/other", "source-7")) {
+                byte[] received = other.getInputStream().readAllBytes();
+                assertThat(Arrays.mismatch(
+                                received, received.length - body.length, received.length, body, 0, body.length))
+                        .isEqualTo(-1);
+            }
+
+            assertThat(List.of(
+                            first.getInputStream().readAllBytes().length > body.length,
+                            second.getInputStream().readAllBytes().length > body.length))
+                    .as("which responses are complete")
+                    .containsExactlyInAnyOrder(false, true);
         }
-
-        assertThat(List.of(first.getInputStream().readAllBytes().length > body.length, second.getInputStream().readAllBytes().length > body.length))
-                .as("which responses are complete")
-                .containsExactlyInAnyOrder(false, true);
     }
-}
 
-/** Returns once the status line of a successful response has arrived. */
-private static Socket beginResponse(HttpServer server, String path, String token) throws IOException {
-    Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort());
-    String request = "GET " + path + " HTTP/1.1\r\nConnection: close\r\nAuthorization: Bearer " + token + "\r\n\r\n";
-    socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
-    assertThat(socket.getInputStream().readNBytes(12)).asString(StandardCharsets.UTF_8).isEqualTo("HTTP/1.1 200");
-    return socket;
-}
+    /** Returns once the status line of a successful response has arrived. */
+    private static Socket beginResponse(HttpServer server, String path, String token) throws IOException {
+        Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.getPort());
+        String request =
+                "GET " + path + " HTTP/1.1\r\nConnection: close\r\nAuthorization: Bearer " + token + "\r\n\r\n";
+        socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+        assertThat(socket.getInputStream().readNBytes(12))
+                .asString(StandardCharsets.UTF_8)
+                .isEqualTo("HTTP/1.1 200");
+        return socket;
+    }
 
-private static String readUntilClosed(Socket socket) throws IOException {
+    private static String readUntilClosed(Socket socket) throws IOException {
         socket.setSoTimeout(30_000);
         return new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     }

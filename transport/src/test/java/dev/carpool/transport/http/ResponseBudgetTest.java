@@ -16,7 +16,8 @@ final class ResponseBudgetTest {
 
     @Test
     void aUserIsRefusedUntilOneOfItsResponsesStalls() {
-        ResponseBudget.Reservation progressing = reserveBytes("progressing", true).orElseThrow();
+        ResponseBudget.Reservation progressing =
+                reserveBytes("progressing", true).orElseThrow();
         assertThat(reserveBytes("stalled", true)).isPresent();
         assertThat(reserveBytes("refused", true)).isEmpty();
 
@@ -29,7 +30,8 @@ final class ResponseBudgetTest {
 
     @Test
     void theResponseToAWriteIsNeverRefused() {
-        assertThat(List.of("first", "second", "third")).allMatch(name -> reserveBytes(name, false).isPresent());
+        assertThat(List.of("first", "second", "third"))
+                .allMatch(name -> reserveBytes(name, false).isPresent());
 
         assertThat(closedNames).containsExactly("first");
     }
