@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterAll;
@@ -222,6 +223,37 @@ class SavedTableSnapshotTest {
         execute(first, "SET search_path = %s, pg_temp; INSERT INTO inbox VALUES (4)".formatted(schemaName));
         assertThat(queryRows(first, "SELECT (SELECT max(id) FROM inbox), (SELECT max(id) FROM pg_temp.inbox)"))
                 .containsExactly("4|100");
+    }
+
+    @Test
+    void queryDoesNotReturnAKeyThatTwoTransactionsHaveInserted() throws SQLException {
+        execute(first, "BEGIN; INSERT INTO inbox VALUES (4)");
+        execute(second, "INSERT INTO inbox VALUES (4)");
+        assertThat(getSqlState(first, "TABLE inbox")).isEqualTo("40001");
+    }
+
+    @Test
+    void searchPathFoldsOnlyUnquotedNames() throws SQLException {
+        String upperName = schemaName.toUpperCase(Locale.ROOT);
+        execute(first, "CREATE SCHEMA \"%1$s\"; CREATE TABLE \"%1$s\".inbox AS SELECT 100 AS id".formatted(upperName));
+        execute(first, "SELECT set_config('search_path', '%s,public', false)".formatted(upperName));
+        assertThat(queryRows(first, "SELECT max(id) FROM inbox")).containsExactly("3");
+        execute(first, "SET search_path = \"%s\", public".formatted(upperName));
+        assertThat(queryRows(first, "SELECT max(id) FROM inbox")).containsExactly("100");
+    }
+
+    @Test
+    void cursorEndsWhenItsTableMovesToASchemaWithoutUsage() throws SQLException {
+        execute(second, "CREATE TABLE public.salaries AS TABLE items; GRANT SELECT ON salaries TO bob");
+        try (Connection bob = cluster.connect(1, "user=bob&password=bob&preferQueryMode=simple")) {
+            execute(bob, "DECLARE pay CURSOR WITH HOLD FOR TABLE salaries; FETCH 1 FROM pay");
+            execute(second, "BEGIN; DECLARE pay CURSOR FOR TABLE salaries; FETCH 1 FROM pay");
+            execute(first, "ALTER TABLE salaries SET SCHEMA " + schemaName);
+            assertThat(queryRows(second, "SELECT count(*) FROM %s.salaries".formatted(schemaName)))
+                    .containsExactly("250");
+            assertThat(getSqlState(bob, "FETCH 1 FROM pay")).isEqualTo("42501");
+            assertThat(queryRows(second, "FETCH 1 FROM pay")).hasSize(1);
+        }
     }
 
     /** Each transaction reads the table that the other writes, and the second commits. */

@@ -195,3 +195,29 @@ create temporary table "totals__dbt_tmp1200" as ( select id, 0 * price as price 
 BEGIN; delete from "carpool"."dbt"."totals" as DBT_INTERNAL_DEST where (id) in ( select distinct id from "totals__dbt_tmp1200" as DBT_INTERNAL_SOURCE ); insert into "carpool"."dbt"."totals" ("id", "price") ( select "id", "price" from "totals__dbt_tmp1200" ); COMMIT
 TABLE dbt.totals ORDER BY 1
 drop schema if exists "dbt" cascade
+
+-- A numeric keeps modifiers that no fixed-point type holds.
+CREATE TABLE wide (a numeric(40,2), b numeric(5,-2), c numeric(2,4), d numeric(40,1)[])
+INSERT INTO wide VALUES (1.005, 1249, 0.00125, '{1.25}'), (3, -51, NULL, NULL)
+INSERT INTO wide SELECT price / 3, id * 70, 0, ARRAY[price] FROM items WHERE id = 1
+INSERT INTO wide (c) VALUES (0.5)
+ALTER TABLE wide RENAME a TO e
+CREATE TABLE wide_copy (f) AS SELECT e, b FROM wide
+INSERT INTO wide_copy VALUES (2.555, 777)
+TABLE wide ORDER BY 1
+TABLE wide_copy ORDER BY 1
+-- An operator drops the modifiers, and a list of VALUES keeps common ones.
+CREATE TABLE signed AS SELECT +price AS a, price FROM items WHERE id = 1
+INSERT INTO signed VALUES (2.555, 2.555)
+TABLE signed ORDER BY 1
+CREATE TABLE listed AS VALUES (1.5::numeric(3,1), 1::numeric(3,1), 'a'::varchar(2)), (2::numeric(3,1), 2::numeric(4,2), 'b'::varchar(2))
+INSERT INTO listed VALUES (2.55, 2.555, 'c')
+INSERT INTO listed VALUES (3, 3, 'long')
+TABLE listed ORDER BY 1
+-- Columns with the name of their schema
+CREATE SCHEMA plans; CREATE TABLE plans.budget AS SELECT id FROM items WHERE id < 4; CREATE VIEW planned AS SELECT plans.budget.id FROM plans.budget
+DELETE FROM plans.budget WHERE plans.budget.id = 1
+ALTER SCHEMA plans RENAME TO controlling
+TABLE planned ORDER BY 1
+CREATE TABLE loads (id int, author text); INSERT INTO loads VALUES (1, current_user)
+SELECT id FROM loads WHERE author = current_user

@@ -84,9 +84,11 @@ public final class ConstantRows {
                 : relation.getOutput().stream().map(Expression::type).toList();
     }
 
-    /** Returns null if selectList has a subquery, or names a type that only the cluster's catalog can resolve. */
+    /** Returns null if selectList has a subquery, refers to the user, or names a type that only the cluster's catalog can resolve. */
     private static @Nullable Relation bindSelectList(String selectList, QueryContext context) {
-        if (Lexer.tokenize(selectList).stream().anyMatch(token -> token.isAnyOf("select", "table"))) {
+        if (Lexer.tokenize(selectList).stream()
+                .anyMatch(token ->
+                        token.isAnyOf("select", "table", "current_user", "current_role", "user", "session_user"))) {
             return null;
         }
         try {

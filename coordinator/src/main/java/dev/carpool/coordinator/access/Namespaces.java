@@ -41,7 +41,11 @@ public final class Namespaces {
      * @param authorization null if no role affects the query
      * @param definitionVersion that of this replica's state
      */
-    public record Resolution(Namespace namespace, @Nullable Authorization authorization, long definitionVersion) {}
+    public record Resolution(Namespace namespace, @Nullable Authorization authorization, long definitionVersion) {
+        public Resolution withNamespace(Namespace newNamespace) {
+            return new Resolution(newNamespace, authorization, definitionVersion);
+        }
+    }
 
     public Namespaces(
             Catalog catalog,

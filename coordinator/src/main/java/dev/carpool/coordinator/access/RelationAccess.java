@@ -202,12 +202,8 @@ final class RelationAccess {
         return Objects.requireNonNull(found);
     }
 
-    /** A grant on a relation applies only with USAGE on its schema, which every role has on public. */
     private boolean canUseSchema(Rights rights, View view) {
-        Schema schema = schemas.get(view.schemaName());
-        return schema == null
-                || rights.isOwner(schema.ownerName())
-                || rights.hasGrant(ObjectKind.SCHEMA, schema.id(), Privilege.USAGE);
+        return SchemaUsage.canUseSchema(rights, view, schemas);
     }
 
     private boolean keepsRights(Rights rights, View view) {

@@ -6,8 +6,9 @@ import dev.carpool.core.query.RelationName;
 import dev.carpool.core.query.View;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,9 @@ public record Requester(
     /** The value of search_path unless a session or a user's defaults set it. */
     public static final String DEFAULT_SEARCH_PATH = "\"$user\", public";
 
+    private static final Pattern SEARCH_PATH_ITEM = Pattern.compile("\"((?:[^\"]++|\"\")*+)\"|[^,\\s]+");
+    private static final Pattern UPPER_CASE_LETTERS = Pattern.compile("[A-Z]+");
+
     /** Returns a requester without a session. */
     public static Requester of(User user) {
         return new Requester(
@@ -41,12 +45,18 @@ public record Requester(
                 user.name());
     }
 
-    /** Returns the schema names in a value of search_path. */
+    /** Returns the schema names in a value of search_path. As in PostgreSQL, unquoted ASCII letters are folded to lower case. */
     public static List<String> parseSearchPath(String value) {
         return value.equals(DEFAULT_SEARCH_PATH)
                 ? List.of("$user", RelationName.PUBLIC_SCHEMA)
-                : Stream.of(value.split(","))
-                        .map(item -> item.strip().replaceFirst("^\"(.*)\"$", "$1"))
+                : SEARCH_PATH_ITEM
+                        .matcher(value)
+                        .results()
+                        .map(item -> item.group(1) != null
+                                ? item.group(1).replace("\"\"", "\"")
+                                : UPPER_CASE_LETTERS
+                                        .matcher(item.group())
+                                        .replaceAll(letters -> letters.group().toLowerCase(Locale.ROOT)))
                         .toList();
     }
 

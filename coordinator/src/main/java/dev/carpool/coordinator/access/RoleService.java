@@ -77,7 +77,9 @@ public final class RoleService {
         if (!log.getTable().getUsers().revocations().containsAll(getRevocations())) {
             catalog.synchronizeWithLeader();
         }
-        if (!getDirectory().permitsResult(user.name(), query.queryId(), query.getScope(), this::isOwner)) {
+        if (!getDirectory().permitsResult(user.name(), query.queryId(), query.getScope(), this::isOwner)
+                || !SchemaUsage.permitsResult(
+                        query.getScope(), getDirectory(), log.getTable().getViews())) {
             throw fail(
                     ErrorCode.INSUFFICIENT_PRIVILEGE,
                     "permission denied for query %d: a privilege was revoked after its submission",

@@ -220,10 +220,7 @@ public sealed interface ViewChange {
             Map<String, String> comments = new TreeMap<>(current.comments());
             Optional.ofNullable(comments.remove(oldName)).ifPresent(comment -> comments.put(newName, comment));
             List<ResultColumn> columns = Lists.map(
-                    current.columns(),
-                    column -> column.name().equals(oldName)
-                            ? new ResultColumn(newName, column.type(), column.timePrecision(), column.intervalUnit())
-                            : column);
+                    current.columns(), column -> column.name().equals(oldName) ? column.withName(newName) : column);
             relations
                     .getViews()
                     .put(current.name(), current.withColumns(columns).withComments(comments));
@@ -293,12 +290,7 @@ public sealed interface ViewChange {
             // A query in a snapshot needs the version of the committed rows. In any other, the log would replace these
             // files.
             long version = isTruncation || relations.getRequester().snapshot() == null ? 0 : old.version();
-            relations
-                    .getViews()
-                    .put(
-                            current.name(),
-                            current.withTable(
-                                    new SavedTable(old.notNullIndexes(), old.keyIndexes(), files, version, List.of())));
+            relations.getViews().put(current.name(), current.withTable(old.withFiles(files, version)));
         }
 
         @Override

@@ -7,24 +7,22 @@ import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.log.ViewState;
 import dev.carpool.coordinator.membership.CatalogService;
 import dev.carpool.coordinator.roles.OwnerChanges;
-import dev.carpool.coordinator.table.PrimaryKeyCheck;
 import dev.carpool.coordinator.table.StagedFiles;
 import dev.carpool.coordinator.table.TableFileService;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.ChangeId;
 import dev.carpool.core.config.User;
+import dev.carpool.core.query.SavedTable;
 import dev.carpool.core.query.TableFile;
 import dev.carpool.core.query.View;
-import java.util.ArrayList;
-import java.util.HashSet;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Commits the changes of transactions to the query log, after their files have reached a majority of the coordinators. */
@@ -32,13 +30,17 @@ public final class ViewCommitter {
     /** A larger transaction copies its files before it takes the lock. */
     private static final long MAX_LOCKED_COPY_BYTES = 1 << 20;
 
+    /** A coordinator that fails during its commit delays the others by this much. It doubles with each lost attempt. */
+    private static final Duration FIRST_LEASE = Duration.ofSeconds(2);
+
+    private static final Duration MAX_LEASE = Duration.ofSeconds(16);
+
     private final Namespaces namespaces;
     private final QueryLog log;
     private final CatalogService catalogService;
     private final TableFileService fileService;
 
-    /** Of concurrent commands only one takes effect, so this node sends one at a time. */
-    private final Lock lock = new ReentrantLock(true);
+    private final CommitLock lock;
 
     /**
      * The effect of a commit on its session.
@@ -49,7 +51,12 @@ public final class ViewCommitter {
     public record Commit(List<String> dependentNames, Map<String, View> temporaryRelations) {}
 
     public ViewCommitter(
-            Namespaces namespaces, QueryLog log, CatalogService catalogService, TableFileService fileService) {
+            Namespaces namespaces,
+            QueryLog log,
+            CatalogService catalogService,
+            TableFileService fileService,
+            CommitLock lock) {
+        this.lock = lock;
         this.namespaces = namespaces;
         this.log = log;
         this.catalogService = catalogService;
@@ -72,68 +79,74 @@ public final class ViewCommitter {
         }
     }
 
-    /** Commits all of the requester's changes, or none. Only after TRANSACTION_RESOLUTION_UNKNOWN may they still commit. */
+    /**
+     * Commits all of the requester's changes, or none. Only after TRANSACTION_RESOLUTION_UNKNOWN may they still commit.
+     * checkCancellation may throw while the commit waits for others.
+     */
     public Commit commitChanges(
-            Requester session, CommitConditions conditions, CommitConditions.Validation validation, StagedFiles files) {
+            Requester session,
+            CommitConditions conditions,
+            CommitConditions.Validation validation,
+            StagedFiles files,
+            Runnable checkCancellation) {
         Requester requester = session.withSnapshot(null);
+        List<RowCommit> rowCommits = ViewChange.streamRowChanges(requester.viewChanges())
+                .map(change -> new RowCommit(change, files))
+                .toList();
         if (requester.viewChanges().stream().allMatch(ViewChange::isTemporary)) {
-            return createCommit(applyChanges(namespaces.getRelations(requester), files));
+            return createCommit(completeChanges(namespaces.getRelations(requester), rowCommits));
         }
         // Without a majority this fails before anything has been appended.
         catalogService.synchronizeWithLeader();
-        List<TableFile> addedFiles = ViewChange.streamRowChanges(requester.viewChanges())
-                .filter(change -> !change.isTemporary())
-                .flatMap(change -> change.addedFiles().stream())
-                .toList();
-        if (TableFile.countBytes(addedFiles) > MAX_LOCKED_COPY_BYTES) {
-            fileService.replicateFiles(addedFiles, log.getTable().getViews().version());
-        }
-        lock.lock();
-        try {
-            while (true) {
-                if (log.getTable().getFirstQueryId(requester.user()) == Long.MAX_VALUE) {
-                    throw fail(
-                            ErrorCode.INSUFFICIENT_PRIVILEGE,
-                            "User %s has just been removed or changed",
-                            requester.user().name());
-                }
-                RelationSet relations = namespaces.getRelations(requester);
-                conditions.validate(relations, validation);
-                // The command has no effect if another change preceded it. It is then computed again from that change.
-                if (commitDifference(applyChanges(relations, files))) {
-                    return createCommit(relations);
-                }
+        Supplier<RelationSet> applyChanges = () -> {
+            if (log.getTable().getFirstQueryId(requester.user()) == Long.MAX_VALUE) {
+                throw fail(
+                        ErrorCode.INSUFFICIENT_PRIVILEGE,
+                        "User %s has just been removed or changed",
+                        requester.user().name());
             }
-        } finally {
-            lock.unlock();
+            RelationSet relations = namespaces.getRelations(requester);
+            conditions.validate(relations, validation);
+            return completeChanges(relations, rowCommits);
+        };
+        if (!rowCommits.isEmpty()) {
+            RelationSet prepared = applyChanges.get();
+            List<TableFile> newFiles = findNewFiles(prepared);
+            if (TableFile.countBytes(newFiles) > MAX_LOCKED_COPY_BYTES) {
+                fileService.replicateFiles(newFiles, prepared.getState().version());
+            }
+        }
+        // The command has no effect if another change preceded it. It is then computed again from that change.
+        for (Duration lease = FIRST_LEASE; ; lease = lease.equals(MAX_LEASE) ? lease : lease.multipliedBy(2)) {
+            Optional<RelationSet> committed = lock.callWithLock(
+                    lease,
+                    checkCancellation,
+                    () -> Optional.of(applyChanges.get()).filter(this::commitDifference));
+            if (committed.isPresent()) {
+                return createCommit(committed.get());
+            }
+            checkCancellation.run();
         }
     }
 
-    /** Applies the changes to the latest state, checks them against concurrent ones, and merges small files. */
-    private RelationSet applyChanges(RelationSet relations, StagedFiles files) {
+    /** Checks the keys and quotas of the changes in the latest state, and merges small files. */
+    private RelationSet completeChanges(RelationSet relations, List<RowCommit> rowCommits) {
         Requester requester = relations.getRequester();
-        ViewChange.streamRowChanges(requester.viewChanges())
-                .forEach(change -> relations.findCurrent(change.table()).ifPresent(table -> {
-                    List<TableFile> concurrentFiles = new ArrayList<>(table.getFiles());
-                    concurrentFiles.removeAll(Set.copyOf(change.table().getFiles()));
-                    concurrentFiles.removeAll(Set.copyOf(change.addedFiles()));
-                    if (!concurrentFiles.isEmpty()) {
-                        PrimaryKeyCheck.checkKeys(files, table, change.addedFiles(), concurrentFiles);
-                    }
-                    // An owner who is over its quota can still delete rows.
-                    if (TableFile.countBytes(change.addedFiles()) > TableFile.countBytes(change.removedFiles())) {
-                        checkQuota(relations, table.ownerName(), 0);
-                    }
-                    // The new rows may have labels that an enum has gained, and the schema may later drop that enum.
-                    relations
-                            .getViews()
-                            .put(
-                                    table.name(),
-                                    relations
-                                            .updateTypes(table)
-                                            .withTable(table.getTable()
-                                                    .withUncommittedFiles(files.mergeLastFiles(table.getFiles()))));
-                }));
+        for (RowCommit rowCommit : rowCommits) {
+            ViewChange.ChangeRows change = rowCommit.getChange();
+            relations.findCurrent(change.table()).ifPresent(table -> {
+                rowCommit.checkKeys(table);
+                // An owner who is over its quota can still delete rows.
+                if (TableFile.countBytes(change.addedFiles()) > TableFile.countBytes(change.removedFiles())) {
+                    checkQuota(relations, table.ownerName(), 0);
+                }
+                SavedTable rows = table.getTable().withUncommittedFiles(rowCommit.mergeFiles(table.getFiles()));
+                // The new rows may have labels that an enum has gained, and the schema may later drop that enum.
+                relations
+                        .getViews()
+                        .put(table.name(), relations.updateTypes(table).withTable(rows));
+            });
+        }
         if (relations.getRoles().hasChanges()
                 && !relations
                         .getRoles()
@@ -171,13 +184,7 @@ public final class ViewCommitter {
                 && !relations.getRoles().hasChanges()) {
             return true;
         }
-        Set<TableFile> newFiles = storedViews.stream()
-                .flatMap(view -> view.getFiles().stream())
-                .collect(Collectors.toCollection(HashSet::new));
-        Stream.concat(droppedNames.stream(), storedViews.stream().map(View::name))
-                .flatMap(name -> Stream.ofNullable(state.viewsByName().get(name)))
-                .forEach(old -> old.getFiles().forEach(newFiles::remove));
-        fileService.replicateFiles(List.copyOf(newFiles), state.version());
+        fileService.replicateFiles(findNewFiles(relations), state.version());
         Command.ChangeViews command = new Command.ChangeViews(
                 state.version(),
                 droppedNames,
@@ -196,6 +203,21 @@ public final class ViewCommitter {
                 .getViews()
                 .findOutcome(command)
                 .orElseThrow(() -> createUnknownOutcomeError("too many changes have followed it", null));
+    }
+
+    private static List<TableFile> findNewFiles(RelationSet relations) {
+        return ViewChange.streamRowChanges(relations.getRequester().viewChanges())
+                .filter(change -> !change.isTemporary())
+                .flatMap(change -> relations.findCurrent(change.table()).stream())
+                .flatMap(table -> {
+                    Set<TableFile> committedFiles = Set.copyOf(relations
+                            .getState()
+                            .findById(table)
+                            .map(View::getFiles)
+                            .orElse(List.of()));
+                    return table.getFiles().stream().filter(file -> !committedFiles.contains(file));
+                })
+                .toList();
     }
 
     private static CarpoolException createUnknownOutcomeError(String reason, @Nullable Throwable cause) {

@@ -1,6 +1,7 @@
 package dev.carpool.coordinator.query;
 
 import dev.carpool.coordinator.CoordinatorPeers;
+import dev.carpool.coordinator.access.CommitLock;
 import dev.carpool.coordinator.access.Namespaces;
 import dev.carpool.coordinator.access.Requester;
 import dev.carpool.coordinator.access.RoleService;
@@ -13,6 +14,7 @@ import dev.carpool.coordinator.log.QueryTable;
 import dev.carpool.coordinator.membership.CatalogService;
 import dev.carpool.coordinator.schedule.QueryScheduler;
 import dev.carpool.coordinator.schedule.ResultReader;
+import dev.carpool.coordinator.table.StoredKeyCheck;
 import dev.carpool.coordinator.table.TableFileService;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
@@ -40,9 +42,10 @@ import org.jspecify.annotations.Nullable;
 /** What a client can do with queries, at any coordinator. The methods block, so call them on virtual threads. */
 public final class QueryService implements AutoCloseable {
     private static final Duration BACKLOG_POLL_INTERVAL = Duration.ofMillis(250);
+    private static final Duration KEY_CHECK_INTERVAL = Duration.ofSeconds(10);
 
     private final ScheduledExecutorService backlogPoller = Executors.newScheduledThreadPool(
-            2, Thread.ofVirtual().name("backlog-poller").factory());
+            3, Thread.ofVirtual().name("backlog-poller").factory());
     private final CatalogService catalog;
     private final RoleService roles;
     private final Namespaces namespaces;
@@ -93,7 +96,8 @@ public final class QueryService implements AutoCloseable {
                 log,
                 roles,
                 (sql, context) -> CarpoolException.joinOrThrow(compiler.describe(sql, context)));
-        viewCommitter = new ViewCommitter(namespaces, log, catalog, tableFiles);
+        viewCommitter =
+                new ViewCommitter(namespaces, log, catalog, tableFiles, new CommitLock(config.name(), log, peers));
         Duration retention = settings.get(QueryLogSettings.QUERY_RETENTION);
         runner = new QueryRunner(
                 log,
@@ -109,11 +113,14 @@ public final class QueryService implements AutoCloseable {
         namespaceCompiler = new NamespaceCompiler(catalog, namespaces, compiler);
         states = new QueryStateReader(log, catalog, roles);
         canceller = new QueryCanceller(log, catalog, states, reports, clock);
+        StoredKeyCheck keyCheck = new StoredKeyCheck(tableFiles, namespaces::getLatestState);
         submitter = new QuerySubmitter(
                 log,
                 catalog,
                 compiler,
                 namespaceCompiler,
+                namespaces,
+                keyCheck,
                 new QueryAdmission(admission, retentionLimit, rawRowAdmission),
                 canceller,
                 clock,
@@ -133,6 +140,12 @@ public final class QueryService implements AutoCloseable {
                 canceller::cancelAbandonedQueries,
                 0,
                 BACKLOG_POLL_INTERVAL.toMillis(),
+                TimeUnit.MILLISECONDS);
+        PeriodicTasks.scheduleTask(
+                backlogPoller,
+                keyCheck::checkAllTables,
+                KEY_CHECK_INTERVAL.toMillis(),
+                KEY_CHECK_INTERVAL.toMillis(),
                 TimeUnit.MILLISECONDS);
     }
 

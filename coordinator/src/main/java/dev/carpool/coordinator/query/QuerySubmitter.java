@@ -9,6 +9,7 @@ import dev.carpool.coordinator.log.RelationVersions;
 import dev.carpool.coordinator.log.Submission;
 import dev.carpool.coordinator.membership.CatalogService;
 import dev.carpool.coordinator.roles.ResultScope;
+import dev.carpool.coordinator.table.StoredKeyCheck;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.ClusterStateSettings;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
@@ -38,6 +40,8 @@ final class QuerySubmitter {
     private final CatalogService catalog;
     private final CompilerPool compiler;
     private final NamespaceCompiler namespaceCompiler;
+    private final Namespaces namespaces;
+    private final StoredKeyCheck keyCheck;
     private final QueryAdmission admission;
     private final QueryCanceller canceller;
     private final InstantSource clock;
@@ -54,6 +58,8 @@ final class QuerySubmitter {
             CatalogService catalog,
             CompilerPool compiler,
             NamespaceCompiler namespaceCompiler,
+            Namespaces namespaces,
+            StoredKeyCheck keyCheck,
             QueryAdmission admission,
             QueryCanceller canceller,
             InstantSource clock,
@@ -62,6 +68,8 @@ final class QuerySubmitter {
         this.catalog = catalog;
         this.compiler = compiler;
         this.namespaceCompiler = namespaceCompiler;
+        this.namespaces = namespaces;
+        this.keyCheck = keyCheck;
         this.admission = admission;
         this.canceller = canceller;
         this.clock = clock;
@@ -161,9 +169,25 @@ final class QuerySubmitter {
                     resolution.definitionVersion(),
                     read.preferredVersion(),
                     snapshot == null ? null : snapshot.state());
-            long queryId = commitQuery(requester.user(), request, resolution, versions, key);
-            read.namespaceListener().accept(resolution.namespace());
-            return queryId;
+            StoredKeyCheck.CheckedNamespace checked =
+                    keyCheck.checkNamespace(resolution.namespace(), request.pinnedVersion());
+            List<String> warnings = checked.violations().stream()
+                    .filter(violation -> namespaces
+                            .getRelations(requester)
+                            .getRights()
+                            .isOwner(violation.table().ownerName()))
+                    .map(StoredKeyCheck.Violation::message)
+                    .toList();
+            try {
+                long queryId = commitQuery(
+                        requester.user(), request, resolution.withNamespace(checked.namespace()), versions, key);
+                read.admissionListener().accept(resolution.namespace(), warnings);
+                return queryId;
+            } catch (CarpoolException e) {
+                throw e.getCode() == ErrorCode.GROUPING_ERROR && !warnings.isEmpty()
+                        ? new CarpoolException(e.getCode(), e.getMessage() + "; " + warnings.getFirst(), e)
+                        : e;
+            }
         });
     }
 

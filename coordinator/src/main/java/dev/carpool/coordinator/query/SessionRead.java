@@ -1,14 +1,15 @@
 package dev.carpool.coordinator.query;
 
 import dev.carpool.core.query.Namespace;
-import java.util.function.Consumer;
+import java.util.List;
+import java.util.function.BiConsumer;
 
 /**
  * Ties a query to the transaction of its session.
  *
  * @param preferredVersion a lower bound of the snapshot version, unless an unavailable site holds the query below it
- * @param namespaceListener receives the namespace with which the query was admitted
+ * @param admissionListener receives the namespace with which the query was admitted, and the warnings about it
  */
-public record SessionRead(long preferredVersion, Consumer<Namespace> namespaceListener) {
-    static final SessionRead NONE = new SessionRead(0, _ -> {});
+public record SessionRead(long preferredVersion, BiConsumer<Namespace, List<String>> admissionListener) {
+    static final SessionRead NONE = new SessionRead(0, (_, _) -> {});
 }

@@ -141,7 +141,8 @@ class ChangeVersionTest {
                 .mapToObj(version -> new SavedTable.Revision(version, 0, List.of(), 0))
                 .toList();
         return createTable(name)
-                .withTable(new SavedTable(List.of(), List.of(), List.of(), revisionCount + 1, history.reversed()));
+                .withTable(
+                        new SavedTable(List.of(), List.of(), true, List.of(), revisionCount + 1, history.reversed()));
     }
 
     private static TableFile createFile(long id) {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The constraints and the rows of a saved or temporary table.
  *
  * @param keyIndexes the indexes of the primary key's columns
+ * @param isKeyTrusted false for a table from before version 5 of the query log, which may hold a key twice
  * @param version the first snapshot version that has these files; 0 for uncommitted or temporary files, which a query
  *     reads at any snapshot
  * @param history the earlier revisions, newest first. Only the query log's own copy has them.
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record SavedTable(
         List<Integer> notNullIndexes,
         List<Integer> keyIndexes,
+        boolean isKeyTrusted,
         List<TableFile> files,
         long version,
         List<Revision> history) {
@@ -56,15 +58,24 @@ public record SavedTable(
     }
 
     public static SavedTable createEmpty(List<Integer> notNullIndexes, List<Integer> keyIndexes) {
-        return new SavedTable(notNullIndexes, keyIndexes, List.of(), 0, List.of());
+        return new SavedTable(notNullIndexes, keyIndexes, true, List.of(), 0, List.of());
     }
 
     public SavedTable withUncommittedFiles(List<TableFile> newFiles) {
-        return new SavedTable(notNullIndexes, keyIndexes, List.copyOf(newFiles), 0, List.of());
+        return withFiles(newFiles, 0);
+    }
+
+    /** Returns this table with other files, and without its history. */
+    public SavedTable withFiles(List<TableFile> newFiles, long newVersion) {
+        return new SavedTable(notNullIndexes, keyIndexes, isKeyTrusted, List.copyOf(newFiles), newVersion, List.of());
+    }
+
+    public SavedTable withoutKey() {
+        return new SavedTable(notNullIndexes, List.of(), isKeyTrusted, files, version, history);
     }
 
     public SavedTable withoutHistory() {
-        return new SavedTable(notNullIndexes, keyIndexes, files, version, List.of());
+        return new SavedTable(notNullIndexes, keyIndexes, isKeyTrusted, files, version, List.of());
     }
 
     /** Returns this table as the successor of {@code previous}, which is null for a new table. Earlier snapshots see a new table as empty. */
@@ -73,7 +84,8 @@ public record SavedTable(
             return previous;
         }
         Optional<SavedTable> predecessor = previous == null
-                ? Optional.of(new SavedTable(notNullIndexes, keyIndexes, List.of(), BEFORE_CREATION_VERSION, List.of()))
+                ? Optional.of(new SavedTable(
+                        notNullIndexes, keyIndexes, isKeyTrusted, List.of(), BEFORE_CREATION_VERSION, List.of()))
                 : previous.rewindTo(commitVersion - 1);
         List<Revision> revisions = new ArrayList<>();
         predecessor.ifPresent(table -> {
@@ -81,14 +93,25 @@ public record SavedTable(
             revisions.addAll(table.history);
         });
         return new SavedTable(
-                notNullIndexes, keyIndexes, files, commitVersion, Collections.unmodifiableList(revisions));
+                notNullIndexes,
+                keyIndexes,
+                isKeyTrusted,
+                files,
+                commitVersion,
+                Collections.unmodifiableList(revisions));
     }
 
     /** Returns this table with at most its newest maxSize earlier revisions. */
     public SavedTable limitHistory(int maxSize) {
         return history.size() <= maxSize
                 ? this
-                : new SavedTable(notNullIndexes, keyIndexes, files, version, List.copyOf(history.subList(0, maxSize)));
+                : new SavedTable(
+                        notNullIndexes,
+                        keyIndexes,
+                        isKeyTrusted,
+                        files,
+                        version,
+                        List.copyOf(history.subList(0, maxSize)));
     }
 
     /** Returns the table at a snapshot, without its history; nothing if the history does not reach back to it. */
@@ -108,6 +131,7 @@ public record SavedTable(
                 return Optional.of(new SavedTable(
                         notNullIndexes,
                         keyIndexes,
+                        isKeyTrusted,
                         List.copyOf(pastFiles),
                         revision.version,
                         history.subList(index + 1, history.size())));

@@ -24,6 +24,9 @@ public record TableScan(List<Integer> columnIndexes, List<SqlType> types, List<P
     /** The name of that column in a table's definition. Names with this prefix are reserved, so no stored column has it. */
     public static final String POSITION_NAME = "pg_row_position";
 
+    /** Followed by the name of its schema, it names the copy of a table with that column. No user's relation has this prefix. */
+    public static final String NUMBERED_TABLE_PREFIX = "pg_numbered_rows_";
+
     private static final String PREFIX = "\0table:";
     private static final Pattern TOKEN = Pattern.compile(PREFIX + "([^\0:]*):([^\0]*)\0");
 

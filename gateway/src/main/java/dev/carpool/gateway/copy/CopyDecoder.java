@@ -57,8 +57,7 @@ public final class CopyDecoder {
             readHeader();
         }
         input.startRow();
-        if (input.peekByte(0) == CopyInputBuffer.END
-                || (input.peekByte(0) == '\\' && input.peekByte(1) == '.' && isLineEnd(input.peekByte(2)))) {
+        if (input.peekByte(0) == CopyInputBuffer.END || isAtEndMarker()) {
             input.skipRest();
             return null;
         }
@@ -70,6 +69,14 @@ public final class CopyDecoder {
             throw createValueCountError(row.size(), explainValueCount(row));
         }
         return row;
+    }
+
+    /** In CSV, a last line without a line end is data. */
+    private boolean isAtEndMarker() {
+        return input.peekByte(0) == '\\'
+                && input.peekByte(1) == '.'
+                && isLineEnd(input.peekByte(2))
+                && !(isCsv && input.peekByte(2) == CopyInputBuffer.END);
     }
 
     private void readHeader() {
@@ -87,7 +94,12 @@ public final class CopyDecoder {
                     ErrorCode.BAD_COPY_FILE_FORMAT,
                     "the data is a workbook or a compressed file; save it as plain CSV");
         }
-        input.accept(BYTE_ORDER_MARK);
+        if (input.accept(BYTE_ORDER_MARK) && !format.charset().equals(StandardCharsets.UTF_8)) {
+            throw fail(
+                    ErrorCode.CHARACTER_NOT_IN_REPERTOIRE,
+                    "the data starts with the byte order mark of UTF-8, but its encoding is \"%s\"; use ENCODING 'UTF8'",
+                    format.charset());
+        }
         if (format.hasHeader() && input.peekByte(0) != CopyInputBuffer.END) {
             checkHeader(readLine());
             lineNumber++;

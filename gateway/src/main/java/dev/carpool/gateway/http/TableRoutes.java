@@ -1,5 +1,6 @@
 package dev.carpool.gateway.http;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.carpool.coordinator.access.Requester;
 import dev.carpool.coordinator.access.VisibleSchema;
 import dev.carpool.coordinator.audit.AuditLog;
@@ -10,6 +11,7 @@ import dev.carpool.core.Lists;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.gateway.catalog.CatalogDatabase;
 import dev.carpool.gateway.catalog.ClusterActivity;
+import dev.carpool.gateway.session.Notice;
 import dev.carpool.gateway.session.Result;
 import dev.carpool.gateway.session.Session;
 import dev.carpool.gateway.session.SessionStatement;
@@ -55,6 +57,10 @@ public final class TableRoutes {
 
     /** {@code data} is the input of COPY FROM STDIN. */
     record StatementRequest(@Nullable String sql, @Nullable String data) {}
+
+    record StatementResponse(
+            String command,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> warnings) {}
 
     public TableRoutes(QueryService service, CatalogDatabase catalog, AuditLog auditLog) {
         this.catalog = catalog;
@@ -130,8 +136,13 @@ public final class TableRoutes {
                 return session.executeStatement(source.statement(), List.of());
             });
             session.commitImplicitTransaction();
+            List<String> warnings = results.stream()
+                    .flatMap(result -> result.notices().stream())
+                    .filter(Notice::isWarning)
+                    .map(Notice::message)
+                    .toList();
             return HttpResponse.json(
-                    200, Map.of("command", results.getLast().tag().apply(0L)));
+                    200, new StatementResponse(results.getLast().tag().apply(0L), warnings));
         } catch (CarpoolException e) {
             audit.recordError(e);
             throw e;

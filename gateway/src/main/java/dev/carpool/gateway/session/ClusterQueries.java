@@ -78,6 +78,7 @@ final class ClusterQueries {
         this.settings = settings;
         this.transaction = transaction;
         snapshotPolicy = new SnapshotPolicy(settings, transaction);
+        transaction.setCancellationCheck(startNanos -> checkCancellation(startNanos, ""));
         this.isClientGone = isClientGone;
     }
 
@@ -159,6 +160,7 @@ final class ClusterQueries {
         long asOfVersion = snapshotPolicy.getAsOfVersion();
         long pinnedVersion = asOfVersion == 0 ? transaction.getPinnedVersion() : asOfVersion;
         List<View> readRelations = new ArrayList<>();
+        List<Notice> warnings = new ArrayList<>();
         long queryId = service.submitQuery(
                 getRequester(),
                 new QueryRequest(
@@ -173,7 +175,10 @@ final class ClusterQueries {
                         label),
                 new SessionRead(
                         pinnedVersion == 0 ? transaction.getRelations().getPreferredVersion() : 0,
-                        namespace -> readRelations.addAll(namespace.views().values())));
+                        (namespace, messages) -> {
+                            readRelations.addAll(namespace.views().values());
+                            messages.forEach(message -> warnings.add(new Notice(true, message)));
+                        }));
         QueryRecord.Finished finished = awaitFinished(queryId);
         return switch (finished.outcome()) {
             case Outcome.Failed failure -> throw new CarpoolException(failure.code(), failure.message());
@@ -196,7 +201,8 @@ final class ClusterQueries {
                             .getRelations()
                             .recordReads(readRelations, success.answer().snapshotVersion());
                 }
-                yield result;
+                warnings.addAll(result.notices());
+                yield new Result(result.fields(), result.rows(), result.tag(), warnings);
             }
         };
     }

@@ -25,13 +25,8 @@ final class ColumnLists {
                     columns.size());
         }
         List<ResultColumn> renamed = IntStream.range(0, columns.size())
-                .mapToObj(index -> index < names.size()
-                        ? new ResultColumn(
-                                names.get(index),
-                                columns.get(index).type(),
-                                columns.get(index).timePrecision(),
-                                columns.get(index).intervalUnit())
-                        : columns.get(index))
+                .mapToObj(index ->
+                        index < names.size() ? columns.get(index).withName(names.get(index)) : columns.get(index))
                 .toList();
         checkDistinct(Lists.map(renamed, column -> checkUnreserved(column.name())));
         return renamed;

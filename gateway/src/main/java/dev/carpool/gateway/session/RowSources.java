@@ -17,6 +17,8 @@ import dev.carpool.gateway.types.Argument;
 import dev.carpool.gateway.types.Field;
 import dev.carpool.gateway.types.WireType;
 import dev.carpool.sql.ConstantRows;
+import dev.carpool.sql.QueryDescription;
+import dev.carpool.sql.parser.Query;
 import dev.carpool.sql.parser.SqlParser;
 import dev.carpool.sql.value.TimeZones;
 import dev.carpool.sql.value.Types;
@@ -63,7 +65,7 @@ final class RowSources {
     /** Returns the types of an INSERT's parameters. With its casts, a long VALUES list would exceed the length of a query, so it is divided. */
     List<SqlType> describeParameters(Insert insert, List<Argument> placeholders) {
         if (insert.rows().isEmpty()) {
-            return queries.describeQuery(insert.source().sql(), placeholders).parameterTypes();
+            return describeQueryParameters(insert, placeholders);
         }
         List<Integer> indexes = getValueIndexes(insert);
         List<SqlType> types = new ArrayList<>();
@@ -116,7 +118,9 @@ final class RowSources {
                             // PostgreSQL reads a parameter as an interval before it applies the column's qualifier.
                             boolean isIntervalParameter = !arguments.isEmpty()
                                     && column.definition().intervalUnit() != null
-                                    && SqlParser.parse(sql).isParameterColumn(index, types.size());
+                                    && SqlParser.parse(sql)
+                                            .findParameterNumber(index, types.size())
+                                            .isPresent();
                             return isIntervalParameter ? "::interval" : "";
                         },
                         consumer));
@@ -144,6 +148,23 @@ final class RowSources {
                     "COPY %s, line %d: %s".formatted(table.getLocalName(), decoder.getLineNumber(), e.getMessage()),
                     e);
         }
+    }
+
+    /** An untyped parameter that is a whole select item gets the type of its column. */
+    private List<SqlType> describeQueryParameters(Insert insert, List<Argument> placeholders) {
+        QueryDescription source = queries.describeQuery(insert.source().sql(), placeholders);
+        List<SqlType> types = new ArrayList<>(source.parameterTypes());
+        if (types.contains(SqlType.TEXT)) {
+            List<Integer> indexes = getTargetIndexes(insert, source.columns().size());
+            Query query = SqlParser.parse(insert.source().sql());
+            for (int index = 0; index < indexes.size(); index++) {
+                int number = query.findParameterNumber(index, indexes.size()).orElse(0);
+                if (number > 0 && types.get(number - 1).equals(SqlType.TEXT)) {
+                    types.set(number - 1, columns.get(indexes.get(index)).getType());
+                }
+            }
+        }
+        return types;
     }
 
     /** Returns the texts of a VALUES list after their casts, unless a query must compute one of them. */
@@ -252,6 +273,11 @@ final class RowSources {
             modifiers = " " + column.intervalUnit();
         } else if (column.timePrecision() != null) {
             modifiers = "(" + column.timePrecision() + ")";
+        } else if (column.numericModifiers() != null) {
+            modifiers = "(%d,%d)"
+                    .formatted(
+                            column.numericModifiers().getFirst(),
+                            column.numericModifiers().getLast());
         } else if (scalar.precision() > 0) {
             modifiers = "(" + scalar.precision() + (scalar.isString() ? "" : "," + scalar.scale()) + ")";
         }

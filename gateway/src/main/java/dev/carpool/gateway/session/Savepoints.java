@@ -16,15 +16,21 @@ final class Savepoints {
 
     private final List<Savepoint> savepoints = new ArrayList<>();
     private final Map<String, Integer> countsByName = new HashMap<>();
+    private final SessionRelations relations;
     private long byteCount;
 
     /** {@code portalSequence} is that of the last portal before the savepoint. */
     record Savepoint(
             String name, SessionSettings.State settings, SessionRelations.State relations, long portalSequence) {}
 
+    Savepoints(SessionRelations relations) {
+        this.relations = relations;
+    }
+
     /** Drivers that set a savepoint before each statement never release it, so the oldest with a reused name gives way. */
     void add(Savepoint savepoint) {
         savepoints.add(savepoint);
+        relations.retainState(savepoint.relations());
         countsByName.merge(savepoint.name(), 1, Integer::sum);
         byteCount += estimateBytes(savepoint);
         for (int index = 0; byteCount > MAX_BYTES && index < savepoints.size() - 1; ) {
@@ -75,6 +81,7 @@ final class Savepoints {
 
     private void remove(int index) {
         byteCount -= estimateBytes(savepoints.get(index));
+        relations.releaseState(savepoints.get(index).relations());
         countsByName.compute(
                 savepoints.remove(index).name(), (_, count) -> count == null || count == 1 ? null : count - 1);
     }

@@ -7,6 +7,7 @@ import dev.carpool.coordinator.access.Namespaces;
 import dev.carpool.coordinator.access.RelationSet;
 import dev.carpool.coordinator.access.RelationSnapshot;
 import dev.carpool.coordinator.access.Requester;
+import dev.carpool.coordinator.access.RowCommit;
 import dev.carpool.coordinator.access.ViewChange;
 import dev.carpool.coordinator.access.ViewCommitter;
 import dev.carpool.coordinator.access.VisibleSchema;
@@ -22,7 +23,6 @@ import dev.carpool.gateway.session.SessionStatement.CommitAction;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -48,7 +48,9 @@ final class SessionRelations implements AutoCloseable {
     /** By {@link View#id}. */
     private final Map<String, CommitAction> commitActions = new HashMap<>();
 
-    private final Set<TableFile> savepointFiles = new HashSet<>();
+    /** The number of savepoints that have each uncommitted file. */
+    private final Map<TableFile, Integer> savepointCountsByFile = new HashMap<>();
+
     private Map<String, View> temporaryRelations = Map.of();
     private List<ViewChange> changes = List.of();
     private CommitConditions conditions = CommitConditions.NONE;
@@ -164,12 +166,24 @@ final class SessionRelations implements AutoCloseable {
         if (!relations.isEmpty()) {
             conditions = conditions.addReads(
                     snapshot != null ? snapshot.state() : namespaces.getLatestState(), relations, version);
+            relations.forEach(this::checkOwnKeys);
         }
     }
 
     State getState() {
-        streamChangedFiles().forEach(savepointFiles::add);
+
         return new State(changes, conditions);
+    }
+
+    /** Keeps the files of a savepoint's state until {@link #releaseState}. */
+    void retainState(State state) {
+        streamAddedFiles(state.changes).forEach(file -> savepointCountsByFile.merge(file, 1, Integer::sum));
+    }
+
+    void releaseState(State state) {
+        streamAddedFiles(state.changes)
+                .forEach(file ->
+                        savepointCountsByFile.computeIfPresent(file, (_, count) -> count == 1 ? null : count - 1));
     }
 
     void restoreState(State state) {
@@ -237,7 +251,7 @@ final class SessionRelations implements AutoCloseable {
     }
 
     /** If it throws, the caller must roll back. isOpaque is true if the transaction is implicit and has run no query. */
-    void commit(boolean isOpaque) {
+    void commit(boolean isOpaque, Runnable checkCancellation) {
         if (!changes.isEmpty()) {
             for (View table :
                     commitActions.isEmpty() ? List.<View>of() : getRelations().getTemporaryRelations()) {
@@ -248,8 +262,8 @@ final class SessionRelations implements AutoCloseable {
                     addRowChange(new ViewChange.ChangeRows(table, true, Set.of(), List.of()));
                 }
             }
-            ViewCommitter.Commit commit =
-                    committer.commitChanges(getRequester(), conditions, chooseValidation(isOpaque), files);
+            ViewCommitter.Commit commit = committer.commitChanges(
+                    getRequester(), conditions, chooseValidation(isOpaque), files, checkCancellation);
             audit.recordViewChanges(changes, commit.dependentNames());
             temporaryRelations = commit.temporaryRelations();
 
@@ -267,7 +281,7 @@ final class SessionRelations implements AutoCloseable {
         conditions = CommitConditions.NONE;
         snapshot = null;
         firstQueryStart = null;
-        savepointFiles.clear();
+
         releaseUnusedFiles();
     }
 
@@ -284,6 +298,21 @@ final class SessionRelations implements AutoCloseable {
         var _ = directory.getRights(user.name(), roleName);
     }
 
+    /** A concurrent commit may have added a key that this transaction has added too. No answer may have both rows. */
+    private void checkOwnKeys(View table) {
+        findRowChange(table).ifPresent(change -> {
+            try {
+                new RowCommit(change, files).checkKeys(table);
+            } catch (CarpoolException e) {
+                throw e.getCode() == ErrorCode.UNIQUE_VIOLATION
+                        ? fail(
+                                ErrorCode.SERIALIZATION_FAILURE,
+                                "could not serialize access due to a concurrent insert of a key that this transaction has inserted")
+                        : e;
+            }
+        });
+    }
+
     private RelationSnapshot takeSnapshot() {
         service.synchronizeWithLeader();
         return RelationSnapshot.of(namespaces.getLatestState());
@@ -296,7 +325,7 @@ final class SessionRelations implements AutoCloseable {
         }
         return isOpaque
                         && conditions.reads().isEmpty()
-                        && streamChangedFiles().findAny().isEmpty()
+                        && streamAddedFiles(changes).findAny().isEmpty()
                 ? CommitConditions.Validation.NAMES
                 : CommitConditions.Validation.REPLACEMENTS;
     }
@@ -327,15 +356,15 @@ final class SessionRelations implements AutoCloseable {
                 .findFirst();
     }
 
-    private Stream<TableFile> streamChangedFiles() {
+    private static Stream<TableFile> streamAddedFiles(List<ViewChange> changes) {
         return ViewChange.streamRowChanges(changes).flatMap(rows -> rows.addedFiles().stream());
     }
 
     private void releaseUnusedFiles() {
         if (!files.isEmpty()) {
             files.retainFiles(Stream.of(
-                            savepointFiles.stream(),
-                            streamChangedFiles(),
+                            savepointCountsByFile.keySet().stream(),
+                            streamAddedFiles(changes),
                             temporaryRelations.values().stream().flatMap(view -> view.getFiles().stream()))
                     .flatMap(stream -> stream)
                     .collect(Collectors.toSet()));

@@ -6,13 +6,15 @@ import dev.carpool.core.IntRanges;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 
 /** The transaction state of a session. It governs settings, views, temporary tables, portals, now() and the snapshot. */
 final class SessionTransaction {
     private final SessionSettings settings;
     private final SessionRelations relations;
     private final NamedObjects<Portal> portals;
-    private final Savepoints savepoints = new Savepoints();
+    private final Savepoints savepoints;
+    private LongConsumer cancellationCheck = _ -> {};
     private long startPortalSequence;
     private Session.TransactionStatus status = Session.TransactionStatus.IDLE;
     private long startMicros;
@@ -24,6 +26,12 @@ final class SessionTransaction {
         this.portals = portals;
         this.relations = relations;
         this.settings = settings;
+        savepoints = new Savepoints(relations);
+    }
+
+    /** {@code check} gets the System.nanoTime at which a commit started, and throws after a cancel request or the timeout. */
+    void setCancellationCheck(LongConsumer check) {
+        cancellationCheck = check;
     }
 
     Session.TransactionStatus getStatus() {
@@ -56,7 +64,8 @@ final class SessionTransaction {
         firstSnapshotVersion = 0;
         startMicros = 0;
         if (isCommit) {
-            relations.commit(isOpaque);
+            long startNanos = System.nanoTime();
+            relations.commit(isOpaque, () -> cancellationCheck.accept(startNanos));
         } else {
             relations.rollBack();
             closePortalsAfter(startPortalSequence);

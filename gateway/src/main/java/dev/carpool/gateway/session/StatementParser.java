@@ -27,6 +27,7 @@ import dev.carpool.gateway.session.SessionStatement.Savepoint;
 import dev.carpool.gateway.session.SessionStatement.SetConfig;
 import dev.carpool.gateway.session.SessionStatement.Show;
 import dev.carpool.gateway.session.SessionStatement.ShowAll;
+import dev.carpool.sql.parser.Keywords;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -200,7 +201,7 @@ public final class StatementParser {
             return new Assign(Map.of(name, Optional.of(parseIntervalZone())), isLocal, "SET");
         }
         boolean isDefault = accept("default") || (name.equals("timezone") && accept("local"));
-        return new Assign(Map.of(name, isDefault ? Optional.empty() : Optional.of(parseValues())), isLocal, "SET");
+        return new Assign(Map.of(name, isDefault ? Optional.empty() : Optional.of(parseValues(name))), isLocal, "SET");
     }
 
     /** Returns the POSIX zone of an interval east of Greenwich, as PostgreSQL shows it. A POSIX offset counts west. */
@@ -227,11 +228,12 @@ public final class StatementParser {
         return isWest ? "<-" + digits + ">+" + digits : "<+" + digits + ">-" + digits;
     }
 
-    private String parseValues() {
+    private String parseValues(String settingName) {
         List<String> values = new ArrayList<>();
         do {
             String sign = !accept("+") && accept("-") ? "-" : "";
-            values.add(sign + cursor.readToken().text());
+            String value = sign + cursor.readToken().text();
+            values.add(settingName.equals("search_path") ? Keywords.quoteIfNeeded(value) : value);
         } while (accept(","));
         return String.join(", ", values);
     }

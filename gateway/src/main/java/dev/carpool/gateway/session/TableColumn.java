@@ -61,7 +61,9 @@ record TableColumn(ResultColumn definition, String typeSql, boolean isNullable) 
         SqlType type = getType();
         if (definition.timePrecision() != null
                 || definition.intervalUnit() != null
-                || (type.isArray() && type.elementKind() == Kind.NUMERIC && type.precision() > 0)) {
+                || (type.isArray()
+                        && type.elementKind() == Kind.NUMERIC
+                        && (type.precision() > 0 || definition.numericModifiers() != null))) {
             return true;
         }
         boolean isWidening = source.isInteger()
@@ -91,6 +93,10 @@ record TableColumn(ResultColumn definition, String typeSql, boolean isNullable) 
         Object value = Values.parseInput(text, type, zone);
         if (type.kind() == Kind.NUMERIC && type.isExactNumber()) {
             return Numerics.fit((BigDecimal) value, type.precision(), type.scale());
+        }
+        List<Integer> modifiers = definition.numericModifiers();
+        if (type.kind() == Kind.NUMERIC && modifiers != null) {
+            return Numerics.fit((BigDecimal) value, modifiers.getFirst(), modifiers.getLast());
         }
         if (type.isArray() && hasMaxLength(type.toElementType())) {
             return ((List<?>) value)

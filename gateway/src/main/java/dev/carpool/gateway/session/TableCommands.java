@@ -44,9 +44,6 @@ import java.util.stream.Stream;
 final class TableCommands {
     private static final int MAX_COLUMN_COUNT = 1600;
 
-    /** The name under which the query of a DELETE reads its table with the rows' positions. No user's relation can have it. */
-    private static final String NUMBERED_TABLE_NAME = "pg_numbered_rows";
-
     private final QueryService service;
     private final SessionRelations relations;
     private final ClusterQueries queries;
@@ -70,10 +67,10 @@ final class TableCommands {
             case Insert insert ->
                 new RowSources(queries, getTable(insert.tableName(), "INSERT"))
                         .describeParameters(insert, placeholders);
-            case Delete delete ->
-                queries.callWithRelation(
-                        numberRows(getTable(delete.tableName(), "DELETE")),
-                        () -> describe.apply(toPositionSql(delete)));
+            case Delete delete -> {
+                View numbered = numberRows(getTable(delete.tableName(), "DELETE"));
+                yield queries.callWithRelation(numbered, () -> describe.apply(toPositionSql(delete, numbered)));
+            }
             default -> List.of();
         };
     }
@@ -246,8 +243,9 @@ final class TableCommands {
             positions.set(0, Math.toIntExact(TableFile.countRows(table.getFiles())));
         } else {
             relations.getRelations().checkTablePrivilege(table, "SELECT");
+            View numbered = numberRows(table);
             Result result = queries.callWithRelation(
-                    numberRows(table), () -> queries.executeSavedQuery(toPositionSql(delete), arguments));
+                    numbered, () -> queries.executeSavedQuery(toPositionSql(delete, numbered), arguments));
             result.rows()
                     .forEachRemaining(row -> positions.set(Integer.parseInt(Objects.requireNonNull(row.getFirst()))));
             notices = result.notices();
@@ -279,25 +277,26 @@ final class TableCommands {
 
     /** The copy has its own id, so that no change of the table applies to it. */
     private View numberRows(View table) {
+        String name = TableScan.NUMBERED_TABLE_PREFIX + table.schemaName();
         return View.createTable(
-                        NUMBERED_TABLE_NAME,
+                        name,
                         relations.getRequester().roleName(),
                         Stream.concat(
                                         table.columns().stream(),
                                         Stream.of(new ResultColumn(TableScan.POSITION_NAME, SqlType.BIGINT)))
                                 .toList(),
                         table.getTable())
-                .withName(RelationName.TEMPORARY_SCHEMA, NUMBERED_TABLE_NAME);
+                .withName(RelationName.TEMPORARY_SCHEMA, name);
     }
 
-    private static String toPositionSql(Delete delete) {
+    private static String toPositionSql(Delete delete, View numbered) {
         String alias = SqlText.quoteIdentifier(delete.alias());
         return "SELECT %s%s.%s FROM pg_temp.%s AS %2$s%s WHERE (%s\n)"
                 .formatted(
                         delete.usingSql() == null ? "" : "DISTINCT ",
                         alias,
                         TableScan.POSITION_NAME,
-                        NUMBERED_TABLE_NAME,
+                        SqlText.quoteIdentifier(numbered.getLocalName()),
                         delete.usingSql() == null ? "" : ", " + delete.usingSql(),
                         Objects.requireNonNullElse(delete.conditionSql(), "true"));
     }

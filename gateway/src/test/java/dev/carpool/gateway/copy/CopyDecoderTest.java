@@ -9,6 +9,7 @@ import dev.carpool.gateway.types.Field;
 import dev.carpool.gateway.types.WireType;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -67,6 +68,22 @@ class CopyDecoderTest {
     void forcedOptionsDecideWhichEmptyValuesAreNull() {
         assertThat(decodeRows("(FORMAT csv, FORCE_NULL (id), FORCE_NOT_NULL (name))", encode("\"\",\n"), 9))
                 .hasToString("[[null, ]]");
+    }
+
+    @Test
+    void lastCsvLineIsAnEndMarkerOnlyWithALineEnd() {
+        assertThat(decodeRows("CSV", encode("1,a\n\\.\n"), 9)).hasToString("[[1, a]]");
+        CopyDecoder decoder = new CopyDecoder(
+                parseFormat("CSV"),
+                FIELDS.subList(0, 1),
+                new ArrayDeque<>(List.of(ByteBuffer.wrap(encode("\\."))))::poll);
+        assertThat(decoder.readRow()).containsExactly("\\.");
+    }
+
+    @Test
+    void byteOrderMarkContradictsAnotherEncoding() {
+        assertThatThrownBy(() -> decodeRows("CSV ENCODING 'LATIN1'", encode("\uFEFF1,Málaga\n"), 9))
+                .hasMessageContaining("byte order mark");
     }
 
     @Test

@@ -71,11 +71,14 @@ final class CastBinder {
         return recordModifiers(applyModifiers(value, type, cast), cast);
     }
 
-    /** A cast can return its input column. A copy keeps the modifiers of that column's other uses. */
     private static Expression recordModifiers(Expression result, Node.Cast cast) {
+        return replaceModifiers(result, getDeclaredModifiers(cast));
+    }
+
+    /** An expression can return its input column. A copy keeps the modifiers of that column's other uses. */
+    static Expression replaceModifiers(Expression result, List<Integer> modifiers) {
         return BindingSession.recordModifiers(
-                result instanceof Column column ? new Column(column.name(), column.type()) : result,
-                getDeclaredModifiers(cast));
+                result instanceof Column column ? new Column(column.name(), column.type()) : result, modifiers);
     }
 
     /** Returns the modifiers that a column of the cast's type can record. */
@@ -91,14 +94,15 @@ final class CastBinder {
         if (!cast.typeName().equals("numeric")) {
             return precision < Casts.MAX_TIME_PRECISION ? modifiers : List.of();
         }
-        return isExact(precision, getScale(modifiers)) ? List.of(precision, getScale(modifiers)) : List.of();
+        return List.of(precision, getScale(modifiers));
     }
 
     private static int getScale(List<Integer> modifiers) {
         return modifiers.size() > 1 ? modifiers.getLast() : 0;
     }
 
-    private static boolean isExact(int precision, int scale) {
+    /** Returns whether a {@link SqlType} can hold the modifiers of a numeric. */
+    static boolean isExact(int precision, int scale) {
         return precision <= SqlType.MAX_PRECISION && scale >= 0 && scale <= precision;
     }
 

@@ -60,8 +60,15 @@ final class DeclaredTypes {
         SqlType scalar = getScalarType(column.type());
         SqlType declared = scalar.isBlankPadded() ? Types.CHARACTER : Types.removeModifiers(scalar);
         Integer timePrecision = null;
+        List<Integer> numericModifiers = null;
         switch (modifiers.isEmpty() ? Kind.TEXT : scalar.kind()) {
-            case NUMERIC -> declared = SqlType.numeric(modifiers.getFirst(), modifiers.getLast());
+            case NUMERIC -> {
+                if (CastBinder.isExact(modifiers.getFirst(), modifiers.getLast())) {
+                    declared = SqlType.numeric(modifiers.getFirst(), modifiers.getLast());
+                } else {
+                    numericModifiers = modifiers;
+                }
+            }
             case VARCHAR -> declared = new SqlType(Kind.VARCHAR, modifiers.getFirst(), scalar.scale());
             case TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> timePrecision = modifiers.getFirst();
             default -> {}
@@ -72,7 +79,8 @@ final class DeclaredTypes {
                 timePrecision,
                 scalar.kind() == Kind.INTERVAL && modifiers.size() > 1
                         ? UNITS.get(modifiers.getLast()).getName()
-                        : null);
+                        : null,
+                numericModifiers);
     }
 
     private static SqlType getScalarType(SqlType type) {
@@ -83,6 +91,7 @@ final class DeclaredTypes {
         switch (relation) {
             case Relation.Project project -> addAssignments(project.assignments());
             case Relation.Aggregate aggregate -> addAssignments(aggregate.keys());
+
             // The stored names of a WITH query are the names of its definition's columns.
             case Relation.Scan scan
             when scan.name().startsWith("$") ->

@@ -133,6 +133,9 @@ record ExpressionBinder(
             case Node.FunctionCall call -> bindCall(call);
             case Node.Subquery subquery -> stage.bindOnce(scope, node, () -> new SubqueryBinder(this).bind(subquery));
             case Node.Quantified quantified -> new SubqueryBinder(this).bind(quantified);
+            case Node.Operator(String symbol, List<Node> operands)
+            when symbol.equals("+") && operands.size() == 1 ->
+                CastBinder.replaceModifiers(SpecialFunctions.createOperator(symbol, bindAll(operands)), List.of());
             case Node.Operator(String symbol, List<Node> operands) ->
                 operands.size() == 2 && isRow(operands.getFirst())
                         ? RowComparisons.create(symbol, bindRow(operands.getFirst()), bindOtherRow(operands.getLast()))

@@ -6,8 +6,10 @@ import static dev.carpool.core.ErrorCode.SYNTAX_ERROR;
 import static dev.carpool.sql.value.SqlErrors.fail;
 import static dev.carpool.sql.value.SqlErrors.unsupported;
 
+import dev.carpool.core.Lists;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.sql.function.BindingSession;
 import dev.carpool.sql.function.Conditionals;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.parser.Node;
@@ -154,13 +156,10 @@ final class QueryBinder {
         if (rowNodes.stream().anyMatch(row -> row.size() != width)) {
             throw fail(SYNTAX_ERROR, "VALUES lists must all be the same length");
         }
-        List<List<Expression>> columns = IntStream.range(0, width)
-                .mapToObj(index -> Conditionals.convertToOneType(
-                        "VALUES",
-                        rowNodes.stream()
-                                .map(row -> binder.bind(row.get(index)))
-                                .toList()))
+        List<List<Expression>> sources = IntStream.range(0, width)
+                .mapToObj(index -> Lists.map(rowNodes, row -> binder.bind(row.get(index))))
                 .toList();
+        List<List<Expression>> columns = Lists.map(sources, values -> Conditionals.convertToOneType("VALUES", values));
         List<List<Expression>> rows = IntStream.range(0, rowNodes.size())
                 .mapToObj(index ->
                         columns.stream().map(column -> column.get(index)).toList())
@@ -174,6 +173,8 @@ final class QueryBinder {
         List<Column> output = rows.getFirst().stream()
                 .map(value -> context.createColumn(value.type()))
                 .toList();
+        IntStream.range(0, width)
+                .forEach(index -> BindingSession.recordModifierSources(output.get(index), sources.get(index)));
         Relation values = new Relation.Values(rows, output);
         return new Plan(
                 stage.isEmpty()

@@ -151,7 +151,7 @@ final class TableBinder {
     private Optional<Reference> findName(List<String> parts) {
         String name = parts.getLast();
         if (enclosingView != null) {
-            return Optional.of(bindInput(enclosingView, enclosingView.getInputName(parts)));
+            return Optional.of(bindInput(enclosingView, enclosingView.getInputName(parts), parts));
         }
         InlineTable inline = namespace.inlineTables().get(name);
         if (inline != null && (parts.size() == 1 || parts.equals(List.of("pg_temp", name)))) {
@@ -206,7 +206,7 @@ final class TableBinder {
     }
 
     /** A column that the view does not use may have been dropped, or be hidden from this user. It only keeps its position. */
-    private Reference bindInput(View view, String name) {
+    private Reference bindInput(View view, String name, List<String> writtenParts) {
         View.Input input = Objects.requireNonNull(view.inputs().get(name), name);
         Reference current = (input.isView()
                         ? Optional.ofNullable(namespace.views().get(name)).map(this::bindView)
@@ -233,7 +233,8 @@ final class TableBinder {
                 input.isView(),
                 new Plan(plan.relation(), input.columnNames(), values, plan.order()),
                 current.primaryKey(),
-                current.schemaName());
+                // The view's text keeps the schema from before a move.
+                writtenParts.size() > 1 ? writtenParts.get(writtenParts.size() - 2) : current.schemaName());
     }
 
     /** The columns of a view or saved table can be renamed, but keep their positions. */
@@ -334,9 +335,7 @@ final class TableBinder {
         List<ScanColumn> columns = new ArrayList<>();
         for (ResultColumn column : table.columns()) {
             int index = column.name().equals(TableScan.POSITION_NAME) ? TableScan.POSITION_INDEX : columns.size();
-            columns.add(new ScanColumn(
-                    createDeclaredColumn(column.type(), column.timePrecision(), column.intervalUnit()),
-                    Integer.toString(index)));
+            columns.add(new ScanColumn(createDeclaredColumn(column), Integer.toString(index)));
         }
         Relation.Scan scan = new Relation.Scan(TableScan.toScanName(table.getFiles()), columns);
         return new Reference(
@@ -346,7 +345,9 @@ final class TableBinder {
                 Lists.map(
                         table.getTable().keyIndexes(),
                         index -> columns.get(index).output()),
-                table.schemaName());
+                table.getLocalName().startsWith(TableScan.NUMBERED_TABLE_PREFIX)
+                        ? table.getLocalName().substring(TableScan.NUMBERED_TABLE_PREFIX.length())
+                        : table.schemaName());
     }
 
     private Reference bindView(View view) {
@@ -374,9 +375,7 @@ final class TableBinder {
 
     private Plan bindRows(InlineTable table) {
         context.countSteps(table.rows().size() * table.columns().size());
-        List<Column> output = Lists.map(
-                table.columns(),
-                column -> createDeclaredColumn(column.type(), column.timePrecision(), column.intervalUnit()));
+        List<Column> output = Lists.map(table.columns(), this::createDeclaredColumn);
         List<List<Expression>> rows = Lists.map(
                 table.rows(),
                 row -> IntStream.range(0, output.size())
@@ -385,6 +384,12 @@ final class TableBinder {
                         .toList());
         return new Plan(
                 new Relation.Values(rows, output), Lists.map(table.columns(), ResultColumn::name), List.copyOf(output));
+    }
+
+    private Column createDeclaredColumn(ResultColumn column) {
+        return column.numericModifiers() == null
+                ? createDeclaredColumn(column.type(), column.timePrecision(), column.intervalUnit())
+                : BindingSession.recordModifiers(context.createColumn(column.type()), column.numericModifiers());
     }
 
     private Column createDeclaredColumn(SqlType type, @Nullable Integer timePrecision, @Nullable String intervalUnit) {

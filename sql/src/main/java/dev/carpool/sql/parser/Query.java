@@ -3,6 +3,7 @@ package dev.carpool.sql.parser;
 import static dev.carpool.sql.value.SqlErrors.unsupported;
 
 import java.util.List;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /** The syntax of a query with its WITH, ORDER BY and row count clauses. */
@@ -23,10 +24,10 @@ public record Query(
         return !with.isEmpty() || !orderBy.isEmpty() || limit != null || offset != null;
     }
 
-    /** Returns whether the result column at index, of columnCount, is only a parameter in the select list. */
-    public boolean isParameterColumn(int index, int columnCount) {
+    /** Returns the number of the parameter that is the whole select item of a result column. */
+    public OptionalInt findParameterNumber(int index, int columnCount) {
         if (!(body instanceof Select select)) {
-            return body instanceof Query nested && nested.isParameterColumn(index, columnCount);
+            return body instanceof Query nested ? nested.findParameterNumber(index, columnCount) : OptionalInt.empty();
         }
         List<Node> values = select.items().stream().map(SelectItem::value).toList();
         List<Boolean> starFlags =
@@ -35,12 +36,14 @@ public record Query(
         int lastStarIndex = starFlags.lastIndexOf(true);
         int itemIndex = index < firstStarIndex ? index : index + values.size() - columnCount;
         if (index < firstStarIndex || itemIndex > lastStarIndex) {
-            return values.get(itemIndex) instanceof Node.Parameter;
+            return values.get(itemIndex) instanceof Node.Parameter(int number)
+                    ? OptionalInt.of(number)
+                    : OptionalInt.empty();
         }
         if (values.subList(firstStarIndex + 1, lastStarIndex + 1).stream().anyMatch(Node.Parameter.class::isInstance)) {
             throw unsupported("a parameter between two * items of this select list");
         }
-        return false;
+        return OptionalInt.empty();
     }
 
     static Query of(QueryBody body) {

@@ -75,6 +75,8 @@ public enum MethodId {
     HOLD_TABLE_FILES(171),
     STORE_TABLE_FILE(172),
     LIST_TABLE_FILES(173),
+    ACQUIRE_COMMIT_LOCK(174),
+    RELEASE_COMMIT_LOCK(175),
     RUN_PARTITION(110);
 
     private final int value;

@@ -1,0 +1,11 @@
+# Results stayed readable after SET SCHEMA took their table away
+
+**Found by:** testing of the features for data teams.
+
+**Symptom:** A grantee could still read cursors and results of a table that had moved to a schema without `USAGE`.
+
+**Cause:** Only a revoked grant or a relation's new owner closed results.
+
+**Fix:** Each read of a result checks that its roles can use the present schema of each relation, which also covers a schema's new owner. The results of a table that is then dropped are readable again until they expire, like those of any dropped table.
+
+**Test:** `SavedTableSnapshotTest.cursorEndsWhenItsTableMovesToASchemaWithoutUsage`.
