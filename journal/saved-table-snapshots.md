@@ -20,7 +20,7 @@ The leader chooses a query's version after its admission, so a commit can land b
 | Those at the snapshot version | During an outage, that version can be hours old, and newer views would be missing. |
 | **The log's state at the first statement** | Chosen. It is immutable, so the session holds a reference. |
 
-An old definition must not keep rights, so only an owner reads a relation that was since replaced, moved or dropped. A first query that waits long should not become stale because of some commit, so it moves like any other query. A relation that was redefined while it ran then gives 40001.
+An old definition must not keep rights, so only an owner reads a relation that was since replaced, moved or dropped. A first query that waits long should not become stale because of some commit, so it moves like any other query. If commits lie below its version, a relation that was redefined while it ran gives 40001.
 
 ## Commits at several coordinators
 

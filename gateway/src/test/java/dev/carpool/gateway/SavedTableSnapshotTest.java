@@ -256,6 +256,16 @@ class SavedTableSnapshotTest {
         }
     }
 
+    @Test
+    void serializableValidatesATableThatIsSwappedDuringItsFirstQuery() throws SQLException {
+        execute(second, "CREATE TABLE other (id int)");
+        executeDuringNextQuery(SWAP_SQL);
+        execute(first, "BEGIN ISOLATION LEVEL SERIALIZABLE");
+        assertThat(queryRows(first, "SELECT count(*) FROM inbox")).containsExactly("3");
+        assertThat(queryRows(first, COUNT_SQL)).containsExactly("3|0");
+        assertThat(getSqlState(first, "INSERT INTO other VALUES (2); COMMIT")).isEqualTo("40001");
+    }
+
     /** Each transaction reads the table that the other writes, and the second commits. */
     private void startWriteSkew(String level, int id) throws SQLException {
         execute(first, "BEGIN ISOLATION LEVEL %s; TABLE inbox; INSERT INTO archive VALUES (%d)".formatted(level, id));

@@ -39,15 +39,10 @@ public record CommitConditions(Map<String, Use> reads, Map<String, Use> writes, 
         }
     }
 
-    /** Adds the committed ones of the relations that a statement has read at a snapshot version. */
-    public CommitConditions addReads(ViewState state, Collection<View> relations, long version) {
+    /** Adds committed relations that a statement has read at a snapshot version. */
+    public CommitConditions addReads(Collection<View> relations, long version) {
         Map<String, Use> newReads = new HashMap<>(reads);
-        for (View relation : relations) {
-            if (!relation.isTemporary()) {
-                state.findById(relation)
-                        .ifPresent(committed -> newReads.putIfAbsent(committed.id(), new Use(committed, version)));
-            }
-        }
+        relations.forEach(relation -> newReads.putIfAbsent(relation.id(), new Use(relation, version)));
         return new CommitConditions(newReads, writes, replacements);
     }
 

@@ -73,6 +73,10 @@ public final class RelationSet {
     public Optional<View> findRelation(RelationName name) {
         for (String schemaName : name.getSearchedSchemas(getSearchPath())) {
             Optional<View> view = name.findIn(schemaName, views).filter(this::isKnown);
+            RelationSnapshot snapshot = requester.snapshot();
+            if (snapshot != null && view.isEmpty()) {
+                snapshot.checkName(RelationName.toKey(schemaName, name.localName()));
+            }
             if (view.isPresent()) {
                 checkSnapshotReadable(view.get());
             } else if (latestState.definitionVersion() != state.definitionVersion()) {
@@ -147,7 +151,8 @@ public final class RelationSet {
                         && latest.sql().equals(committed.sql())
                         && latest.creationMicros() == committed.creationMicros()
                         && describeSchema(latestState, latest).equals(describeSchema(state, committed)));
-        if (!keepsRights || snapshot.uncertainNames().contains(committed.name())) {
+        snapshot.checkName(committed.name());
+        if (!keepsRights) {
             throw CommitConditions.createConflict(view);
         }
     }

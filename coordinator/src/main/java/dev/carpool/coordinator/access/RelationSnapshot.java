@@ -4,10 +4,12 @@ import static dev.carpool.sql.value.SqlErrors.fail;
 
 import dev.carpool.coordinator.log.ViewState;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.query.Namespace;
 import dev.carpool.core.query.SavedTable;
 import dev.carpool.core.query.View;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The state of the saved relations in which a transaction, or one statement, resolves all names, definitions and rows.
@@ -27,18 +29,35 @@ public record RelationSnapshot(ViewState state, long version, long acknowledgedV
         return new RelationSnapshot(state, answerVersion, acknowledgedVersion, uncertainNames);
     }
 
-    /** Returns the snapshot of a query that started after this one was taken. {@code laterState} has every commit up to answerVersion. */
-    public RelationSnapshot advanceTo(ViewState laterState, long answerVersion) {
+    /**
+     * Returns the snapshot of a query that started after this one was taken.
+     *
+     * @param laterState has every commit up to answerVersion
+     */
+    public RelationSnapshot advanceTo(ViewState laterState, Namespace namespace, long answerVersion) {
+        if (answerVersion <= laterState.findMaxVersion(state.version()).orElse(Long.MAX_VALUE)
+                && (namespace.viewVersion() == 0 || namespace.viewVersion() == state.definitionVersion())) {
+            return withVersion(answerVersion);
+        }
         return new RelationSnapshot(
                 laterState,
                 answerVersion,
                 acknowledgedVersion,
-                laterState.definitionVersion() == state.definitionVersion()
-                        ? Set.of()
-                        : laterState.viewsByName().values().stream()
-                                .filter(state::lacksDefinition)
-                                .map(View::name)
-                                .collect(Collectors.toSet()));
+                Stream.of(state.viewsByName(), namespace.views(), laterState.viewsByName())
+                        .flatMap(views -> views.values().stream())
+                        .filter(view -> !view.isTemporary()
+                                && (state.lacksDefinition(view) || laterState.lacksDefinition(view)))
+                        .map(View::name)
+                        .collect(Collectors.toSet()));
+    }
+
+    /** Throws unless the meaning of a {@link View#name} at this snapshot's version is known. */
+    void checkName(String name) {
+        if (uncertainNames.contains(name)) {
+            throw fail(
+                    ErrorCode.SERIALIZATION_FAILURE,
+                    "could not serialize access due to a concurrent change of a relation's definition");
+        }
     }
 
     /** Returns a table's rows in this snapshot. An unavailable site can hold the version below acknowledged commits. */

@@ -75,7 +75,7 @@ public record ViewState(
     }
 
     /** Returns the last snapshot version that an earlier state is known to be right for; nothing if no commit has followed it. */
-    OptionalLong findMaxVersion(long stateVersion) {
+    public OptionalLong findMaxVersion(long stateVersion) {
         if (version - stateVersion > recentCommitVersions.size()) {
             return OptionalLong.of(SavedTable.BEFORE_CREATION_VERSION);
         }

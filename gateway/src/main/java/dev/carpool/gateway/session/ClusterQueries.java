@@ -36,7 +36,9 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -159,7 +161,7 @@ final class ClusterQueries {
         long startNanos = System.nanoTime();
         long asOfVersion = snapshotPolicy.getAsOfVersion();
         long pinnedVersion = asOfVersion == 0 ? transaction.getPinnedVersion() : asOfVersion;
-        List<View> readRelations = new ArrayList<>();
+        AtomicReference<Namespace> admittedNamespace = new AtomicReference<>();
         List<Notice> warnings = new ArrayList<>();
         long queryId = service.submitQuery(
                 getRequester(),
@@ -176,7 +178,7 @@ final class ClusterQueries {
                 new SessionRead(
                         pinnedVersion == 0 ? transaction.getRelations().getPreferredVersion() : 0,
                         (namespace, messages) -> {
-                            readRelations.addAll(namespace.views().values());
+                            admittedNamespace.set(namespace);
                             messages.forEach(message -> warnings.add(new Notice(true, message)));
                         }));
         QueryRecord.Finished finished = awaitFinished(queryId);
@@ -195,12 +197,8 @@ final class ClusterQueries {
                 if (pinnedVersion == 0 && !isRepeated && ageMs != reportedMs) {
                     yield runQuery(sql, arguments, exclusion, description, true);
                 }
-                Result result = createResult(finished, success, ageMs, description);
-                if (asOfVersion == 0) {
-                    transaction
-                            .getRelations()
-                            .recordReads(readRelations, success.answer().snapshotVersion());
-                }
+                Result result = createResult(
+                        finished, success, ageMs, Objects.requireNonNull(admittedNamespace.get()), description);
                 warnings.addAll(result.notices());
                 yield new Result(result.fields(), result.rows(), result.tag(), warnings);
             }
@@ -324,7 +322,11 @@ final class ClusterQueries {
     }
 
     private Result createResult(
-            QueryRecord.Finished query, Outcome.Succeeded success, long ageMs, Supplier<QueryDescription> description) {
+            QueryRecord.Finished query,
+            Outcome.Succeeded success,
+            long ageMs,
+            Namespace namespace,
+            Supplier<QueryDescription> description) {
         long queryId = query.queryId();
         QueryOutcome answer = success.answer();
         String message = "snapshot version %d, query id %d".formatted(answer.snapshotVersion(), queryId);
@@ -347,7 +349,8 @@ final class ClusterQueries {
                             answer.excludedSites().stream().boxed().toList());
         }
         if (!isPast) {
-            transaction.recordSnapshot(answer.snapshotVersion(), answer.excludedSites(), ageMs);
+            transaction.recordSnapshot(answer.snapshotVersion(), answer.excludedSites(), ageMs, namespace);
+            transaction.getRelations().recordReads(namespace.views().values(), answer.snapshotVersion());
         }
         settings.setReadOnlyValue("carpool.snapshot_version", Long.toString(answer.snapshotVersion()));
         settings.setReadOnlyValue("carpool.query_id", Long.toString(queryId));

@@ -11,12 +11,14 @@ import dev.carpool.coordinator.access.RowCommit;
 import dev.carpool.coordinator.access.ViewChange;
 import dev.carpool.coordinator.access.ViewCommitter;
 import dev.carpool.coordinator.access.VisibleSchema;
+import dev.carpool.coordinator.log.ViewState;
 import dev.carpool.coordinator.query.QueryService;
 import dev.carpool.coordinator.roles.RoleDirectory;
 import dev.carpool.coordinator.table.StagedFiles;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.User;
+import dev.carpool.core.query.Namespace;
 import dev.carpool.core.query.TableFile;
 import dev.carpool.core.query.View;
 import dev.carpool.gateway.session.SessionStatement.CommitAction;
@@ -154,18 +156,27 @@ final class SessionRelations implements AutoCloseable {
     }
 
     /** Makes a repeatable-read transaction read the tables at the version of its first answer. */
-    void setSnapshotVersion(long version) {
+    void setSnapshotVersion(long version, Namespace namespace) {
         snapshot = snapshot != null
                 ? snapshot.withVersion(version)
-                : Objects.requireNonNull(firstQueryStart).advanceTo(namespaces.getLatestState(), version);
+                : Objects.requireNonNull(firstQueryStart).advanceTo(namespaces.getLatestState(), namespace, version);
         firstQueryStart = null;
     }
 
     /** Records the relations that a statement has read at a snapshot version. */
     void recordReads(Collection<View> relations, long version) {
         if (!relations.isEmpty()) {
+            ViewState state = snapshot != null ? snapshot.state() : namespaces.getLatestState();
+            // The transaction's own changes may have created or renamed a relation. Without any, the state may be later
+            // than the query's.
             conditions = conditions.addReads(
-                    snapshot != null ? snapshot.state() : namespaces.getLatestState(), relations, version);
+                    relations.stream()
+                            .filter(relation -> !relation.isTemporary())
+                            .flatMap(relation -> changes.stream().allMatch(ViewChange::isTemporary)
+                                    ? Stream.of(relation)
+                                    : state.findById(relation).stream())
+                            .toList(),
+                    version);
             relations.forEach(this::checkOwnKeys);
         }
     }

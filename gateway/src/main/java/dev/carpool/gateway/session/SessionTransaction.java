@@ -3,6 +3,7 @@ package dev.carpool.gateway.session;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.query.Namespace;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -98,13 +99,13 @@ final class SessionTransaction {
                 : OptionalLong.of(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - firstSnapshotAtNanos));
     }
 
-    void recordSnapshot(long version, IntRanges excludedSites, long ageMs) {
+    void recordSnapshot(long version, IntRanges excludedSites, long ageMs, Namespace namespace) {
         if (firstSnapshotVersion == 0) {
             firstSnapshotAtNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMs);
             firstSnapshotVersion = version;
             firstExcludedSites = excludedSites;
             if (relations.isRepeatableRead()) {
-                relations.setSnapshotVersion(version);
+                relations.setSnapshotVersion(version, namespace);
             }
         }
     }

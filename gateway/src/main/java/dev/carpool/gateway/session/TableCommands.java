@@ -109,8 +109,10 @@ final class TableCommands {
     private View getTable(RelationName name, String privilege) {
         RelationSet current = relations.getRelations();
         if (current.findRelation(name)
-                .filter(table ->
-                        isTemporary(current, table) || (privilege.equals("INSERT") && relations.hasChangedRows(table)))
+                .filter(table -> isTemporary(current, table)
+                        || (privilege.equals("INSERT")
+                                && relations.hasChangedRows(table)
+                                && table.getTable().keyIndexes().isEmpty()))
                 .isEmpty()) {
             service.synchronizeWithLeader();
             return getTable(relations.getRelations(), name, privilege);
