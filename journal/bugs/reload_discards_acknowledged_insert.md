@@ -8,6 +8,8 @@
 
 **Fix:** `CommitConditions` records the first use of each committed relation. The commit fails with 40001 if it would discard rows or relations that it has not seen. An implicit transaction that runs no query and adds no row takes effect at its commit, so a lone `TRUNCATE` or `DROP` does not fail beside a writer.
 
+**On the way:** The first version counted a query after the transaction's own `TRUNCATE` as a read of committed rows, and so failed without any concurrent commit.
+
 **Cost:** Of two concurrent reloads of one table, the later now fails with 40001.
 
-**Test:** `SavedTableSnapshotTest.commitDoesNotDiscardAConcurrentInsert`, `cascadeDoesNotDropAConcurrentRelation` and `insertFollowsARenameButNotASwap`.
+**Test:** `SavedTableSnapshotTest.commitDoesNotDiscardAConcurrentInsert`, `cascadeDoesNotDropAConcurrentRelation`, `readAfterAnOwnTruncationIsNoConflict` and `insertFollowsARenameButNotASwap`.

@@ -266,6 +266,13 @@ class SavedTableSnapshotTest {
         assertThat(getSqlState(first, "INSERT INTO other VALUES (2); COMMIT")).isEqualTo("40001");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"TABLE inbox", "INSERT INTO inbox VALUES (7), (8); DELETE FROM inbox WHERE id = 7"})
+    void readAfterAnOwnTruncationIsNoConflict(String sql) throws SQLException {
+        execute(first, "BEGIN; TRUNCATE inbox; %s; COMMIT".formatted(sql));
+        assertThat(queryRows(second, "SELECT id FROM inbox WHERE id < 8")).isEmpty();
+    }
+
     /** Each transaction reads the table that the other writes, and the second commits. */
     private void startWriteSkew(String level, int id) throws SQLException {
         execute(first, "BEGIN ISOLATION LEVEL %s; TABLE inbox; INSERT INTO archive VALUES (%d)".formatted(level, id));

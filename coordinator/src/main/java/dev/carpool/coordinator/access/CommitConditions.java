@@ -65,6 +65,10 @@ public record CommitConditions(Map<String, Use> reads, Map<String, Use> writes, 
         return writes.containsKey(table.id());
     }
 
+    public int getUseCount() {
+        return reads.size() + writes.size() + replacements.size();
+    }
+
     /** Returns the conditions after a rollback to a savepoint. The client still knows what it has read. */
     public CommitConditions rollBackTo(CommitConditions savepoint) {
         return new CommitConditions(reads, savepoint.writes, savepoint.replacements);

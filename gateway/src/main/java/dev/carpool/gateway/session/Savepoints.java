@@ -13,6 +13,7 @@ final class Savepoints {
     private static final long MAX_BYTES = 16 << 20;
     private static final int SAVEPOINT_BYTES = 1024;
     private static final int REFERENCE_BYTES = 8;
+    private static final int MAP_ENTRY_BYTES = 48;
 
     private final List<Savepoint> savepoints = new ArrayList<>();
     private final Map<String, Integer> countsByName = new HashMap<>();
@@ -93,6 +94,9 @@ final class Savepoints {
                 .mapToLong(
                         rows -> rows.addedFiles().size() + rows.removedFiles().size())
                 .sum();
-        return SAVEPOINT_BYTES + 2L * savepoint.name().length() + REFERENCE_BYTES * (changes.size() + fileCount);
+        return SAVEPOINT_BYTES
+                + 2L * savepoint.name().length()
+                + REFERENCE_BYTES * (changes.size() + fileCount)
+                + (long) MAP_ENTRY_BYTES * savepoint.relations().conditions().getUseCount();
     }
 }

@@ -171,7 +171,7 @@ final class SessionRelations implements AutoCloseable {
             // than the query's.
             conditions = conditions.addReads(
                     relations.stream()
-                            .filter(relation -> !relation.isTemporary())
+                            .filter(relation -> !relation.isTemporary() && !hasOnlyOwnRows(relation))
                             .flatMap(relation -> changes.stream().allMatch(ViewChange::isTemporary)
                                     ? Stream.of(relation)
                                     : state.findById(relation).stream())
@@ -322,6 +322,11 @@ final class SessionRelations implements AutoCloseable {
                         : e;
             }
         });
+    }
+
+    /** Returns whether the transaction has created or truncated a table. */
+    private static boolean hasOnlyOwnRows(View relation) {
+        return relation.isTable() && relation.getTable().version() == 0;
     }
 
     private RelationSnapshot takeSnapshot() {
