@@ -129,7 +129,11 @@ final class ClusterClient implements AutoCloseable {
 
     UserRoutes.UserListStatus replaceUsers(long expectedVersion, List<User> users)
             throws IOException, InterruptedException {
-        byte[] body = Json.MAPPER.writeValueAsBytes(UserRoutes.Change.of(expectedVersion, users));
+        return changeUsers(UserRoutes.Change.of(expectedVersion, users));
+    }
+
+    UserRoutes.UserListStatus changeUsers(UserRoutes.Change change) throws IOException, InterruptedException {
+        byte[] body = Json.MAPPER.writeValueAsBytes(change);
         return callCoordinator(
                 "/v1/users",
                 HttpRequest.newBuilder().PUT(HttpRequest.BodyPublishers.ofByteArray(body)),

@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Confirms a restored cluster with the nodes and users of a topology file. */
@@ -58,8 +59,8 @@ public final class ClusterRestore {
             if (isDryRun) {
                 return;
             }
-            Topology topology = AddedCertificates.issueCertificates(directory, spec, restored, planned);
-            users.applyAccounts(
+            Topology topology = AddedCertificates.issueCertificates(directory, spec, restored, planned, true, output);
+            List<String> rotatedNames = users.confirmAccounts(
                     spec.users(),
                     preview.users(),
                     requested -> client.postSigned(
@@ -69,6 +70,10 @@ public final class ClusterRestore {
                                     RestoreRoutes.ConfirmationReply.class)
                             .usersVersion());
 
+            rotatedNames.forEach(name -> output.accept(
+                    "Users: %s has new secrets in users.json. Its other ones work until cluster rotate-secrets --finish"
+                            .formatted(name)));
+            AddedCertificates.recordRemovals(directory, restored, topology);
             // The operator may have a new token now.
             try (ClusterClient operator = new ClusterClient(directory.readClusterFile())) {
                 waitForCoordinators(operator, cluster, topology);
@@ -105,13 +110,16 @@ public final class ClusterRestore {
     }
 
     private void printUsers(RestoreRoutes.Preview preview, ClusterSpec spec) {
-        List<String> restored = preview.users().users().stream()
-                .map(User::name)
+        Set<String> suspendedNames = preview.users().suspendedNames();
+        List<String> restored = Stream.concat(
+                        preview.users().users().stream().map(User::name),
+                        suspendedNames.stream().sorted())
                 .filter(name -> !name.equals(UserFile.OPERATOR_NAME))
                 .toList();
         List<String> planned =
                 spec.users().stream().map(ClusterSpec.Account::name).toList();
         planned.stream().filter(name -> !restored.contains(name)).forEach(name -> output.accept("Users: add " + name));
+        planned.stream().filter(suspendedNames::contains).forEach(name -> output.accept("Users: resume " + name));
         restored.stream()
                 .filter(name -> !planned.contains(name))
                 .forEach(name -> output.accept("Users: remove " + name));

@@ -1,6 +1,7 @@
 package dev.carpool.cli.cluster;
 
 import dev.carpool.coordinator.membership.MembershipStatus;
+import dev.carpool.core.CarpoolException;
 import dev.carpool.core.DurableFiles;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.config.Membership;
@@ -28,7 +29,7 @@ public final class ClusterUpdate {
     /** Checks the specification's schema against the cluster's, and returns the steps that {@link #apply} would make. */
     public List<String> planSchemaChange(ClusterSpec spec) throws IOException, InterruptedException {
         try (ClusterClient client = new ClusterClient(directory.readClusterFile())) {
-            new ClusterUsers(directory).checkAccounts(spec.users());
+            new ClusterUsers(directory).validateAccounts(spec.users());
             return ClusterSchema.planChange(client, spec).steps();
         }
     }
@@ -42,16 +43,19 @@ public final class ClusterUpdate {
         }
     }
 
-    /** Commits the specification's topology, users and schema. An impossible schema change is refused first. */
+    /** Commits the specification's topology, users and schema. An impossible change of the users or the schema is refused first. */
     public Difference apply(ClusterSpec spec, boolean allowsDrop, Consumer<String> schemaSteps)
             throws IOException, InterruptedException {
         try (ClusterClient client = new ClusterClient(directory.readClusterFile())) {
             ClusterSchema.Plan plan = ClusterSchema.planChange(client, spec);
             plan.checkDeletions(allowsDrop);
-            Difference difference = applyTopology(spec);
-            new ClusterUsers(directory).applyAccounts(spec.users());
+            ClusterUsers users = new ClusterUsers(directory);
+            users.validateAccounts(spec.users());
+            Difference difference = commitTopology(spec, _ -> {});
+            users.applyAccounts(spec.users());
+            writeLocalSpec(spec);
             if (!plan.steps().isEmpty()) {
-                new ClusterSchema(directory, _ -> {}).commitChange(client, plan);
+                commitSchema(client, plan);
                 plan.steps().forEach(schemaSteps);
             }
             if (isLocal()) {
@@ -73,6 +77,28 @@ public final class ClusterUpdate {
      */
     Difference applyTopology(ClusterSpec spec, Consumer<Difference> checkDifference)
             throws IOException, InterruptedException {
+        Difference difference = commitTopology(spec, checkDifference);
+        writeLocalSpec(spec);
+        return difference;
+    }
+
+    private void commitSchema(ClusterClient client, ClusterSchema.Plan plan) throws IOException, InterruptedException {
+        try {
+            new ClusterSchema(directory, _ -> {}).commitChange(client, plan);
+        } catch (CarpoolException e) {
+            throw new CarpoolException(
+                    e.getCode(), "The nodes and users are applied, but not the schema: " + e.getMessage(), e);
+        }
+    }
+
+    private void writeLocalSpec(ClusterSpec spec) throws IOException {
+        if (isLocal()) {
+            JsonFiles.write(directory.getSpecFile(), spec.with(directory.getSchemaFile(), spec.settings()));
+        }
+    }
+
+    private Difference commitTopology(ClusterSpec spec, Consumer<Difference> checkDifference)
+            throws IOException, InterruptedException {
         ClusterSpec.require(
                 !new WanNamespace(directory).isConfigured(), "The nodes of a cluster with --wan cannot be changed");
         spec.checkSettings();
@@ -86,8 +112,9 @@ public final class ClusterUpdate {
             checkDifference.accept(difference);
             MembershipStatus status = client.changeTopology(
                     current.version(),
-                    AddedCertificates.issueCertificates(directory, spec, current.topology(), planned));
+                    AddedCertificates.issueCertificates(directory, spec, current.topology(), planned, false, _ -> {}));
             Topology topology = status.membership().topology();
+            AddedCertificates.recordRemovals(directory, current.topology(), topology);
             for (String name : Topology.getNames(topology.coordinators())) {
                 Path marker = directory.getNodeDirectory(name).resolve(ClusterDirectory.BOOTSTRAP_MARKER);
                 if (!status.voters().contains(name) && !Files.exists(marker)) {
@@ -95,10 +122,12 @@ public final class ClusterUpdate {
                     DurableFiles.replaceFile(marker, new byte[0]);
                 }
             }
-            directory.write(spec, catalog, topology, (_, hubHost) -> hubHost);
-            if (isLocal()) {
-                JsonFiles.write(directory.getSpecFile(), spec.with(directory.getSchemaFile(), spec.settings()));
-            }
+            // A node may take its users from node.json, so the files get changed ones only after their commit.
+            directory.write(
+                    spec.withUsers(new ClusterUsers(directory).readAccounts()),
+                    catalog,
+                    topology,
+                    (_, hubHost) -> hubHost);
             return difference;
         }
     }

@@ -12,9 +12,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +62,8 @@ public final class ClusterUsers {
         try (var _ = directory.lockMembership()) {
             UserList current = readClusterUsers();
             UserFile users = UserFile.read(file).withChangesOf(current);
-            commitUser(current, isFinish ? users.finishRotation(name) : users.startRotation(name), name);
+            ClusterSpec.require(!users.getEntry(name).unpublished(), "The cluster lacks this definition of user " + name + "; run cluster apply first");
+commitUser(current, isFinish ? users.finishRotation(name) : users.startRotation(name), name);
         }
         return awaitNodes();
     }
@@ -86,7 +89,7 @@ public final class ClusterUsers {
         UserList current = readClusterUsers();
         UserFile users = UserFile.read(file).withChangesOf(current);
         if (current.version() == 0 || current.version() < users.usersVersion()) {
-            commitUsers(createPublisher(current), users, users.listVerifiers());
+            commitUsers(createPublisher(current, current.suspendedNames(), false), users, users.listVerifiers());
         }
     }
 
@@ -103,14 +106,45 @@ public final class ClusterUsers {
     /** Makes the cluster's users the accounts of a topology file. A user that the cluster has removed gets new secrets. */
     void applyAccounts(List<Account> accounts) throws IOException, InterruptedException {
         UserList current = readClusterUsers();
-        applyAccounts(accounts, current, createPublisher(current));
+        UserFile users = UserFile.read(file).withChangesOf(current).withAccounts(accounts);
+        commitUsers(createPublisher(current, Set.of(), false), users, users.listVerifiers());
     }
 
-    /** Like {@link #applyAccounts(List)}, for a caller that reads and commits the cluster's users without a token. */
-    void applyAccounts(List<Account> accounts, UserList current, Publisher publisher)
+    /** Throws if the running cluster would refuse {@link #applyAccounts}, and changes nothing. */
+    void validateAccounts(List<Account> accounts) throws IOException, InterruptedException {
+        checkAccounts(accounts);
+        UserList current = readClusterUsers();
+        createPublisher(current, Set.of(), true)
+                .publishUsers(UserFile.read(file)
+                        .withChangesOf(current)
+                        .withAccounts(accounts)
+                        .listVerifiers());
+    }
+
+    /** Returns the accounts that users.json has, without the operator. */
+    List<Account> readAccounts() throws IOException {
+        return UserFile.read(file).users().stream()
+                .map(UserFile.Entry::account)
+                .filter(account -> !account.name().equals(UserFile.OPERATOR_NAME))
+                .toList();
+    }
+
+    /**
+     * Like {@link #applyAccounts}, for a restore, which reads and commits the cluster's users without a token. It starts a
+     * rotation for each user whose working secrets a restored users.json lacks, and returns their names.
+     */
+    List<String> confirmAccounts(List<Account> accounts, UserList current, Publisher publisher)
             throws IOException, InterruptedException {
         UserFile users = UserFile.read(file).withChangesOf(current).withAccounts(accounts);
+        List<String> rotatedNames = users.users().stream()
+                .filter(UserFile.Entry::lacksValidToken)
+                .map(entry -> entry.account().name())
+                .toList();
+        for (String name : rotatedNames) {
+            users = users.replaceLostSecrets(name);
+        }
         commitUsers(publisher, users, users.listVerifiers());
+        return rotatedNames;
     }
 
     private List<String> replaceAccount(String name, @Nullable Account replacement)
@@ -119,7 +153,9 @@ public final class ClusterUsers {
         try (var _ = directory.lockMembership()) {
             ClusterSpec spec = directory.readSpec();
             UserList current = readClusterUsers();
-            if (replacement == null && current.users().stream().map(User::name).noneMatch(name::equals)) {
+            if (replacement == null
+                    && !current.suspendedNames().contains(name)
+                    && current.users().stream().map(User::name).noneMatch(name::equals)) {
                 var _ = UserFile.read(file).getEntry(name);
             }
             List<Account> accounts = Stream.concat(
@@ -148,20 +184,25 @@ public final class ClusterUsers {
                 (_, _) ->
                         new Authenticator(users.listVerifiers()).findUser(name).orElse(null));
         boolean isClusterOlder = current.version() < users.usersVersion();
+        Set<String> keptNames = new HashSet<>(current.suspendedNames());
+        keptNames.remove(name);
         commitUsers(
-                createPublisher(current),
+                createPublisher(current, keptNames, false),
                 users,
                 isClusterOlder ? users.listVerifiers() : List.copyOf(requested.values()));
     }
 
-    private Publisher createPublisher(UserList current) {
+    /** {@code keptNames} are the suspended users that the change does not remove. */
+    private Publisher createPublisher(UserList current, Set<String> keptNames, boolean isDryRun) {
         return users -> {
             try (ClusterClient client = new ClusterClient(directory.readClusterFile())) {
-                return client.replaceUsers(
+                return client.changeUsers(UserRoutes.Change.of(
                                 current.version(),
                                 users.stream()
                                         .map(ClusterUsers::convertStoredDefaults)
-                                        .toList())
+                                        .toList(),
+                                keptNames,
+                                isDryRun))
                         .version();
             }
         };
@@ -199,6 +240,8 @@ public final class ClusterUsers {
                     status.version(),
                     status.users().stream().map(UserDefinition::toUser).toList(),
                     Map.of(),
+                    Map.of(),
+                    status.suspendedNames(),
                     status.revocations());
         }
     }

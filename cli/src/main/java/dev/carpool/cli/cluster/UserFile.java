@@ -2,6 +2,7 @@ package dev.carpool.cli.cluster;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.carpool.cli.cluster.ClusterSpec.Account;
+import dev.carpool.coordinator.roles.Permission;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.User;
@@ -41,6 +42,13 @@ record UserFile(int formatVersion, long usersVersion, List<Entry> users) {
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unpublished) {
         Entry withVerifiers(User newVerifiers) {
             return new Entry(account, token, password, newVerifiers, unpublished);
+        }
+
+        /** Returns whether the cluster's verifiers have replaced those of the token. */
+        boolean lacksValidToken() {
+            return verifiers.listVerifiers().stream()
+                    .map(User.Verifiers::tokenSha256)
+                    .noneMatch(Credentials.digestToken(token)::equals);
         }
 
         /** Returns whether a rotation has replaced the token by one that this file lacks. */
@@ -91,16 +99,20 @@ record UserFile(int formatVersion, long usersVersion, List<Entry> users) {
 
     /**
      * Takes over the changes that {@code PUT /v1/users} has made since this file was written, so that no command brings
-     * back revoked secrets. A removed user loses its entry, and another one gets the cluster's verifiers. Of a
-     * cluster that was restored to before this file, only the revocations apply.
+     * back revoked secrets. A removed user loses its entry, and another one gets the cluster's verifiers. For a
+     * suspended user, or a cluster that was restored to before this file, only the revocations apply.
      */
     UserFile withChangesOf(UserList cluster) {
         Authenticator current = new Authenticator(cluster.users());
+// At an equal version the cluster's definitions count too, since rewriting the directory resets them to the accounts.
+boolean isAheadOfCluster = cluster.version() == 0 || cluster.version() < usersVersion;
         return new UserFile(
                 FORMAT_VERSION,
                 usersVersion,
                 users.stream()
-                        .flatMap(entry -> (entry.unpublished() || cluster.version() <= usersVersion
+                        .flatMap(entry -> (entry.unpublished() || isAheadOfCluster || cluster.suspendedNames()
+                                                        .contains(
+                                                                entry.account().name())
                                         ? cluster.revocations().removeSecrets(entry.verifiers())
                                         : current.findUser(entry.account().name()))
                                 .map(entry::withVerifiers).stream())
@@ -125,13 +137,16 @@ record UserFile(int formatVersion, long usersVersion, List<Entry> users) {
             ClusterSpec.require(
                     entry.verifiers().previous() == null || entry.hasOnlyPreviousSecrets(),
                     "User " + name + " still has previous secrets; revoke them first with --finish");
-            String token = Credentials.generateSecret();
-            String password = Credentials.generateSecret();
             // An interrupted command leaves current secrets that nobody has, so the previous ones stay valid instead.
-            User.Verifiers kept = entry.verifiers().listVerifiers().getLast();
-            User rotated = Credentials.rotateSecrets(entry.verifiers().withVerifiers(kept, null), token, password);
-            return new Entry(entry.account(), token, password, rotated, entry.unpublished());
+            return rotateSecrets(entry, entry.verifiers().listVerifiers().getLast());
         });
+    }
+
+    /** Gives a user a new token and password. The newest ones that the cluster has stay valid, since its clients may have them. */
+    UserFile replaceLostSecrets(String name) {
+        return replaceEntry(
+                name,
+                entry -> rotateSecrets(entry, entry.verifiers().listVerifiers().getFirst()));
     }
 
     UserFile finishRotation(String name) {
@@ -156,6 +171,13 @@ record UserFile(int formatVersion, long usersVersion, List<Entry> users) {
         return users.stream().map(Entry::verifiers).toList();
     }
 
+    private static Entry rotateSecrets(Entry entry, User.Verifiers kept) {
+        String token = Credentials.generateSecret();
+        String password = Credentials.generateSecret();
+        User rotated = Credentials.rotateSecrets(entry.verifiers().withVerifiers(kept, null), token, password);
+        return new Entry(entry.account(), token, password, rotated, entry.unpublished());
+    }
+
     private UserFile replaceEntry(String name, UnaryOperator<Entry> change) {
         Entry old = getEntry(name);
         return new UserFile(
@@ -175,6 +197,11 @@ record UserFile(int formatVersion, long usersVersion, List<Entry> users) {
                 account.siteId() == 0 || account.getUserRole() == User.UserRole.SOURCE,
                 "user %s has a site_id, which only a source can have; sites limits an analyst"
                         .formatted(account.name()));
+        ClusterSpec.require(
+                !account.name().equals(Permission.PUBLIC)
+                        || users.stream()
+                                .anyMatch(entry -> entry.account().name().equals(Permission.PUBLIC)),
+                "The user name public is reserved, since it stands for every role");
         Session.checkChangedSettings(
                 account.settings(),
                 users.stream()

@@ -314,6 +314,16 @@ class AccessIT {
             Files.move(moved, users.getFile());
         }
 
+        try (Connection operator = testing.connect()) {
+            operator.createStatement().execute("CREATE ROLE taken");
+        }
+        Path nodeFile = testing.clusterDirectory.getNodeFile("coordinator-1");
+        assertThatThrownBy(() -> update.apply(withoutSite.withUsers(List.of(createAnalyst("taken"))), false, _ -> {}))
+                .hasMessageContaining("name of a role");
+        for (Path file : List.of(users.getFile(), nodeFile, testing.clusterDirectory.getSpecFile())) {
+            assertThat(file).content().doesNotContain("taken");
+        }
+
         assertThat(testing.querySum()).isEqualTo(3);
     }
 

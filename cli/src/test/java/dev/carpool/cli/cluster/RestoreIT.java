@@ -89,7 +89,6 @@ class RestoreIT extends RestoreTestBase {
         Path tlsDirectory = testing.clusterDirectory.getNodeDirectory("site-1").resolve("tls");
         copyDirectory(tlsDirectory, directory.resolve("old-tls"));
         testing.membership.removeNode("site-1");
-        FileUtils.deleteFully(tlsDirectory);
         testing.membership.addSite(1, null, null);
         testing.cluster.stopNode(getNode("site-1"));
 

@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.carpool.cli.cluster.ClusterSpec.Account;
 import dev.carpool.core.config.User;
 import dev.carpool.core.config.UserList;
+import dev.carpool.transport.security.Credentials;
 import dev.carpool.transport.security.LiveUsers;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -116,6 +120,43 @@ class RevocationIT extends RestoreTestBase {
         assertThat(testing.querySum()).isEqualTo(1);
         assertThat(testing.cluster.readClusterFile().token())
                 .isNotEqualTo(backedUpUsers.getEntry(UserFile.OPERATOR_NAME).token());
+    }
+
+    @Test
+    void restoredDirectoryLocksOutNeitherTheOperatorNorAnAddedSite() throws Exception {
+        ClusterUsers users = new ClusterUsers(testing.clusterDirectory);
+        UserFile backedUpUsers = UserFile.read(users.getFile());
+        users.rotateSecrets(UserFile.OPERATOR_NAME, false);
+        users.rotateSecrets(UserFile.OPERATOR_NAME, true);
+        String rotatedToken = testing.cluster.readClusterFile().token();
+        JsonFiles.write(users.getFile(), backedUpUsers);
+
+        confirmRestore(null, false);
+
+        UserFile.Entry operator = UserFile.read(users.getFile()).getEntry(UserFile.OPERATOR_NAME);
+        assertThat(operator.verifiers().listVerifiers())
+                .map(User.Verifiers::tokenSha256)
+                .containsExactly(Credentials.digestToken(operator.token()), Credentials.digestToken(rotatedToken));
+
+        for (String name : RESTORED_NAMES) {
+            backUpNode(name);
+        }
+        testing.membership.addSite(2, testing.writeSite(2, 2), null);
+        testing.cluster.stop();
+        for (String name : RESTORED_NAMES) {
+            restoreNode(name);
+        }
+        // The machine keeps its certificate, which the restored directory lacks.
+        Path tlsDirectory = testing.clusterDirectory.getNodeDirectory("site-2").resolve("tls");
+        Path machineTls = Files.move(tlsDirectory, directory.resolve("machine-tls"));
+        startUnconfirmed(RESTORED_NAMES);
+
+        confirmRestore(null, false);
+
+        FileUtils.deleteFully(tlsDirectory);
+        Files.move(machineTls, tlsDirectory);
+        testing.cluster.start();
+        assertThat(testing.querySum()).isEqualTo(3);
     }
 
     /** Restores the coordinator and the hub undetectably, and starts them. */

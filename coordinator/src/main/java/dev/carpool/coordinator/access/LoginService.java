@@ -162,7 +162,7 @@ public final class LoginService implements AutoCloseable {
     /** No directory entry can sign in as a defined user, a group role, or a role with a password. */
     private static boolean isLdapName(RoleDirectory directory, String name) {
         Role role = directory.getState().rolesByName().get(name);
-        return directory.findDefinedUser(name).isEmpty()
+        return !directory.isDefinedName(name)
                 && Token.truncateIdentifier(name).equals(name)
                 && (role == null || (role.canLogin() && role.scramVerifier() == null));
     }
@@ -213,7 +213,7 @@ public final class LoginService implements AutoCloseable {
         synchronized (commitLock) {
             while (true) {
                 RoleDirectory directory = roles.getDirectory();
-                RoleEditor editor = new RoleEditor(directory);
+                RoleEditor editor = roles.createEditor(directory);
                 change.accept(directory, editor);
                 if (editor.createChange().isEmpty() || roles.tryCommit(directory, editor, null)) {
                     return;

@@ -16,9 +16,8 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Revocations;
 import dev.carpool.core.config.User;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the roles of this replica of the query log, and commits their changes. */
@@ -34,7 +33,7 @@ public final class RoleService {
         this.log = log;
         this.catalog = catalog;
         this.users = users;
-        directory = new RoleDirectory(RoleState.INITIAL, 0, configuredUsers);
+        directory = new RoleDirectory(RoleState.INITIAL, 0, configuredUsers, Set.of());
     }
 
     /** Returns the roles and users that this replica has applied. It does not block. */
@@ -50,7 +49,8 @@ public final class RoleService {
                     logged.version(),
                     logged.version() == 0
                             ? configuredUsers
-                            : logged.toUserList().users());
+                            : logged.toUserList().users(),
+                    logged.suspendedNames());
             directory = current;
         }
         return current;
@@ -87,6 +87,10 @@ public final class RoleService {
         }
     }
 
+    RoleEditor createEditor(RoleDirectory base) {
+        return new RoleEditor(base, log.getTable().getUsers().revocations());
+    }
+
     /**
      * Commits an editor's changes, together with those of the views if given.
      *
@@ -94,14 +98,14 @@ public final class RoleService {
      */
     boolean tryCommit(RoleDirectory base, RoleEditor editor, Command.@Nullable ChangeViews views) {
         RoleState.Change change = editor.createExactChange();
-        Revocations revocations =
-                Revocations.ofKeys(editor.getRevokedKeys(), ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
-        log.commit(
-                new Command.ChangeRoles(base.getState().version(), base.getUsersVersion(), change, revocations, views));
+        Revocations revocations = editor.createRevocations();
+        // Roles refer to users by name, so from the first role on, a changed node.json must not change the users.
+        long usersVersion = base.getUsersVersion() == 0 ? users.commitConfiguredUsers() : base.getUsersVersion();
+        log.commit(new Command.ChangeRoles(base.getState().version(), usersVersion, change, revocations, views));
         if (!log.getTable().getRoles().recentNonces().contains(change.nonce())) {
             return false;
         }
-        if (!editor.getRevokedKeys().isEmpty()) {
+        if (!revocations.equals(Revocations.NONE)) {
             users.publishToCoordinators();
         }
         return true;

@@ -4,6 +4,8 @@ import static dev.carpool.sql.value.SqlErrors.fail;
 
 import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.roles.Authorization;
+import dev.carpool.coordinator.roles.Grant;
+import dev.carpool.coordinator.roles.Permission;
 import dev.carpool.coordinator.roles.ResultScope;
 import dev.carpool.coordinator.roles.Rights;
 import dev.carpool.coordinator.roles.RoleChange;
@@ -15,6 +17,7 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +74,7 @@ final class TransactionRoles {
     void applyChange(RoleChange change) {
         Rights rights = getRights();
         if (editor == null) {
-            editor = new RoleEditor(committed);
+            editor = service.createEditor(committed);
         }
         edited = null;
         new RoleStatements(editor, userName, rights, ownersByObjectId, service.getRevocations()).applyChange(change);
@@ -80,6 +83,20 @@ final class TransactionRoles {
                 && change instanceof RoleChange.Membership membership
                 && !Collections.disjoint(membership.memberNames(), checkedDirectory.listMemberships(userName))) {
             checkedDirectory = getDirectory();
+        }
+    }
+
+    /** Revokes the grants on dropped objects, so that a restore brings those back without them. */
+    void revokeObjectGrants(Set<String> objectIds) {
+        Predicate<Permission> isDropped =
+                permission -> permission.hasOwnedObject() && objectIds.contains(permission.objectId());
+        if (editor == null
+                && committed.getState().grants().stream().map(Grant::permission).anyMatch(isDropped)) {
+            editor = service.createEditor(committed);
+        }
+        if (editor != null) {
+            edited = null;
+            editor.removeAllGrants(isDropped);
         }
     }
 

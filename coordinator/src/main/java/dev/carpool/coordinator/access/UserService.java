@@ -5,6 +5,7 @@ import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.log.QueryRecord;
 import dev.carpool.coordinator.log.UserState;
+import dev.carpool.coordinator.roles.Permission;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
@@ -21,6 +22,7 @@ import dev.carpool.transport.security.LiveUsers;
 import dev.carpool.transport.security.PublishUsers;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -81,15 +83,46 @@ public final class UserService implements AutoCloseable {
      * Replaces the users, and revokes what they lose. The leader then cancels the queries that their owners may no longer
      * read. It throws INVALID_PARAMETER_VALUE for a revoked secret, and SERIALIZATION_FAILURE unless the users are at
      * expectedVersion, if that is given, or already are the requested ones.
+     *
+     * @param keptNames the suspended users that are not removed if requested lacks them
      */
-    public void replaceUsers(@Nullable Long expectedVersion, List<User> requested) {
-        checkNoRoleNames(requested);
-        commitUsers(expectedVersion, getMaxSiteVersion(), requested);
+    public void replaceUsers(@Nullable Long expectedVersion, List<User> requested, Set<String> keptNames) {
+        checkNewNames(requested);
+        commitUsers(expectedVersion, getMaxSiteVersion(), requested, keptNames);
+    }
+
+    /** Throws if a new user has the name of a role, or the one that stands for every role. */
+    public void checkNewNames(List<User> requested) {
+        UserList current = getUsers();
+        Set<String> names = new HashSet<>(current.suspendedNames());
+        current.users().forEach(user -> names.add(user.name()));
+        for (User user : requested) {
+            if (!names.contains(user.name()) && user.name().equals(Permission.PUBLIC)) {
+                throw new CarpoolException(
+                        ErrorCode.RESERVED_NAME, "The user name public is reserved, since it stands for every role");
+            }
+            if (!names.contains(user.name())
+                    && log.getTable().getRoles().rolesByName().containsKey(user.name())) {
+                throw new CarpoolException(
+                        ErrorCode.DUPLICATE_OBJECT,
+                        "User %s has the name of a role; drop that role first".formatted(user.name()));
+            }
+        }
+    }
+
+    /** Logs the users of node.json unless the log has users, and returns the version that they have if it had none. */
+    long commitConfiguredUsers() {
+        UserState logged = applyLoggedUsers();
+        UserList current = users.get();
+        if (logged.version() == 0 && current.version() != LiveUsers.UNKNOWN_VERSION) {
+            commit(createChange(logged, current));
+        }
+        return 1;
     }
 
     /** Replaces the users after a restore, at a new version, which it returns. */
     public long confirmUsers(List<User> requested) {
-        commitUsers(null, Math.max(getUsers().version() + 1, getMaxSiteVersion()), requested);
+        commitUsers(null, Math.max(getUsers().version() + 1, getMaxSiteVersion()), requested, Set.of());
         return users.get().version();
     }
 
@@ -153,12 +186,14 @@ public final class UserService implements AutoCloseable {
     }
 
     /** Commits until the log has the requested users at minVersion or above. */
-    private void commitUsers(@Nullable Long expectedVersion, long minVersion, List<User> requested) {
+    private void commitUsers(
+            @Nullable Long expectedVersion, long minVersion, List<User> requested, Set<String> keptNames) {
         UserState logged = commit(new Command.Barrier());
         UserList current = users.get();
         while (logged.version() < minVersion
                 || !isLogged(current, logged)
-                || !current.users().equals(requested)) {
+                || !current.users().equals(requested)
+                || !keptNames.containsAll(current.suspendedNames())) {
             if (expectedVersion != null
                     && expectedVersion != current.version()
                     && !current.users().equals(requested)) {
@@ -170,20 +205,8 @@ public final class UserService implements AutoCloseable {
             checkSecrets(requested, current.revocations());
             long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
             long version = Math.max(nowMicros, Math.max(minVersion, current.version()) + 1);
-            logged = commit(createChange(logged, current.replaceUsers(version, requested)));
+            logged = commit(createChange(logged, current.replaceUsers(version, requested, keptNames)));
             current = users.get();
-        }
-    }
-
-    private void checkNoRoleNames(List<User> requested) {
-        commit(new Command.Barrier());
-        for (User user : requested) {
-            if (log.getTable().getRoles().rolesByName().containsKey(user.name())
-                    && users.getAuthenticator().findUser(user.name()).isEmpty()) {
-                throw new CarpoolException(
-                        ErrorCode.DUPLICATE_OBJECT,
-                        "User %s has the name of a role; drop that role first".formatted(user.name()));
-            }
         }
     }
 
@@ -206,15 +229,22 @@ public final class UserService implements AutoCloseable {
     }
 
     private UserState applyLoggedUsers() {
+        boolean hasCaughtUp = log.hasCaughtUp();
         UserState state = log.getTable().getUsers();
-        users.update(state.toUserList());
+        if (state.version() > 0) {
+            users.update(state.toUserList());
+        } else {
+            // After a damaged file, only the whole log shows that the users are still those of node.json.
+            UserList configured = hasCaughtUp ? new UserList(0, config.users()) : users.get();
+            users.update(configured.addRevocations(state.revocations()));
+        }
         return state;
     }
 
     /** Logs the newer users and the revocations that other nodes have reported, as they do if the log was lost or restored. */
     private void adoptNewerUsers(UserState logged) {
         UserList newest = users.get();
-        if (!isLogged(newest, logged) && pendingAdoption.isDone()) {
+        if (!isLogged(newest, logged) && newest.version() != LiveUsers.UNKNOWN_VERSION && pendingAdoption.isDone()) {
             pendingAdoption = log.append(createChange(logged, newest));
             if (newest.version() == logged.version()) {
                 LOG.warn(
@@ -233,7 +263,9 @@ public final class UserService implements AutoCloseable {
                 next.version(),
                 next.users(),
                 logged.version() == 0 ? config.users() : List.of(),
-                next.grantVersionsByName(),
+                next.idsByName(),
+                next.definitionVersionsByName(),
+                next.suspendedNames(),
                 next.revocations().subtract(logged.revocations()));
     }
 

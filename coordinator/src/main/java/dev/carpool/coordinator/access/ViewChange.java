@@ -20,6 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -384,7 +385,11 @@ public sealed interface ViewChange {
                 if (!allowsMissing
                         || isBuiltInSchema(name)
                         || relations.findSchema(name).isPresent()) {
-                    relations.getSchemas().remove(relations.getOwnedSchema(name).name());
+                    relations
+                            .getRoles()
+                            .revokeObjectGrants(
+                                    Set.of(relations.getOwnedSchema(name).id()));
+                    relations.getSchemas().remove(name);
                     if (!dropRelations(relations, findMemberNames(relations, name), List.of())
                                     .isEmpty()
                             && !isCascade) {
@@ -427,6 +432,12 @@ public sealed interface ViewChange {
     /** Drops relations and the views that read them. Returns the dropped ones that are not in namedNames. */
     private static Set<String> dropRelations(RelationSet relations, List<String> names, List<String> namedNames) {
         Set<String> droppedNames = relations.findDependents(names);
+        relations
+                .getRoles()
+                .revokeObjectGrants(droppedNames.stream()
+                        .flatMap(name -> Stream.ofNullable(relations.getViews().get(name)))
+                        .map(View::id)
+                        .collect(Collectors.toSet()));
         droppedNames.forEach(relations.getViews()::remove);
         namedNames.forEach(droppedNames::remove);
         relations.getDroppedDependentNames().addAll(droppedNames);

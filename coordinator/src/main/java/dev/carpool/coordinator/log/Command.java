@@ -1,6 +1,7 @@
 package dev.carpool.coordinator.log;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.carpool.coordinator.roles.RoleState;
@@ -19,6 +20,7 @@ import dev.carpool.core.query.View;
 import dev.carpool.protocol.CopyOrder;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A change to the {@link QueryTable}. Every command is idempotent, so an unknown outcome is retried. */
@@ -149,7 +151,9 @@ public sealed interface Command {
      *
      * @param configuredUsers the users of node.json if expectedVersion is 0, and otherwise empty. It is null in entries
      *     that predate it, which leave the views unchanged.
-     * @param grantVersionsByName as in {@link UserList}; null in entries that predate it
+     * @param idsByName as in {@link UserList}; null in entries that predate it
+     * @param definitionVersionsByName likewise. Without it, idsByName also changes with a definition, and names identify users.
+     * @param suspendedNames likewise
      * @param addedRevocations null in entries that predate it
      */
     record ChangeUsers(
@@ -157,7 +161,9 @@ public sealed interface Command {
             long minVersion,
             List<User> users,
             @Nullable List<User> configuredUsers,
-            @Nullable Map<String, Long> grantVersionsByName,
+            @JsonAlias("grant_versions_by_name") @Nullable Map<String, Long> idsByName,
+            @Nullable Map<String, Long> definitionVersionsByName,
+            @Nullable Set<String> suspendedNames,
             @Nullable Revocations addedRevocations)
             implements Command {}
 

@@ -405,18 +405,19 @@ public final class QueryTable {
         }
         UserState previous = users.version() == 0 ? UserState.ofConfigured(configuredUsers) : users;
         users = previous.apply(change, nextQueryId);
-        Set<String> remainingNames = new HashSet<>(previous.entriesByName().keySet());
-        remainingNames.retainAll(users.entriesByName().keySet());
+        Set<String> remainingNames = previous.findRemainingNames(change);
         Set<String> replacedNames = new HashSet<>(previous.entriesByName().keySet());
         replacedNames.addAll(users.entriesByName().keySet());
         replacedNames.removeAll(remainingNames);
-        roles = roles.followUsers(replacedNames, users.findChangedNames(previous), nextQueryId)
+        roles = roles.followUsers(
+                        replacedNames,
+                        users.findChangedNames(previous),
+                        change.definitionVersionsByName() != null,
+                        nextQueryId)
                 .applyRevocations(users.revocations(), nextQueryId);
         remainingNames.addAll(roles.rolesByName().keySet());
         ViewState previousViews = views;
-        users.toUserList()
-                .findFirstOperator()
-                .ifPresent(operator -> views = views.reassignViews(remainingNames, operator.name()));
+        users.findFirstOperatorName().ifPresent(name -> views = views.reassignViews(remainingNames, name));
         followObjects(previousViews);
     }
 

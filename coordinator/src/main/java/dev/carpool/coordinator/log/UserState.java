@@ -1,28 +1,39 @@
 package dev.carpool.coordinator.log;
 
+import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.carpool.core.config.Privileges;
 import dev.carpool.core.config.Revocations;
 import dev.carpool.core.config.User;
 import dev.carpool.core.config.UserList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The users in the query log.
  *
  * @param version 0 until the first change, while each node has the users of its node.json
+ * @param entriesByName also has the suspended users, as they were last defined. The other components are those of {@link UserList}.
  */
 public record UserState(
         long version,
         Map<String, Entry> entriesByName,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Long> grantVersionsByName,
+
+        @JsonAlias("grant_versions_by_name") @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Map<String, Long> idsByName,
+
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Long> definitionVersionsByName,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Set<String> suspendedNames,
         Revocations revocations) {
     static final UserState INITIAL = ofConfigured(List.of());
 
@@ -49,23 +60,33 @@ public record UserState(
                 0,
                 users.stream().collect(Collectors.toMap(User::name, user -> new Entry(user, 0, 0L))),
                 Map.of(),
+                Map.of(),
+                Set.of(),
                 Revocations.NONE);
     }
 
     public UserList toUserList() {
         return new UserList(
-                version, entriesByName.values().stream().map(Entry::user).toList(), grantVersionsByName, revocations);
+                version,
+                entriesByName.values().stream()
+                        .map(Entry::user)
+                        .filter(user -> !suspendedNames.contains(user.name()))
+                        .toList(),
+                idsByName,
+                definitionVersionsByName,
+                suspendedNames,
+                revocations);
     }
 
     /** Returns whether a query that was submitted under {@code userName} belongs to the current user of that name. */
     public boolean isOwner(String userName, long queryId) {
-        Entry entry = entriesByName.get(userName);
+        Entry entry = findActiveEntry(userName);
         return version == 0 || (entry != null && queryId >= entry.firstQueryId());
     }
 
     /** Returns the first query that a user may read. It has none while this replica holds other privileges for it. */
     public long getFirstQueryId(User user) {
-        Entry entry = entriesByName.get(user.name());
+        Entry entry = findActiveEntry(user.name());
         if (entry == null) {
             return version == 0 ? 0 : Long.MAX_VALUE;
         }
@@ -79,10 +100,32 @@ public record UserState(
     }
 
     UserState addRevocations(Revocations added) {
-        return new UserState(version, entriesByName, grantVersionsByName, revocations.union(added));
+        return new UserState(
+                version, entriesByName, idsByName, definitionVersionsByName, suspendedNames, revocations.union(added));
     }
 
-    /** Returns the users that are also in previous, but with another role or other privileges. */
+    /** Returns the operator that inherits the objects of removed users. It is a suspended one only if there is no other. */
+    Optional<String> findFirstOperatorName() {
+        return entriesByName.values().stream()
+                .map(Entry::user)
+                .filter(user -> user.role() == User.UserRole.OPERATOR)
+                .map(User::name)
+                .findFirst();
+    }
+
+    /** Returns the names whose user is the same before and after a change. */
+    Set<String> findRemainingNames(Command.ChangeUsers change) {
+        Map<String, Long> nextIds = Objects.requireNonNullElse(change.idsByName(), Map.of());
+        return Stream.concat(
+                        change.users().stream().map(User::name),
+                        Objects.requireNonNullElse(change.suspendedNames(), Set.<String>of()).stream())
+                .filter(name -> entriesByName.containsKey(name)
+                        && (change.definitionVersionsByName() == null
+                                || idsByName.getOrDefault(name, 0L).equals(nextIds.getOrDefault(name, 0L))))
+                .collect(Collectors.toCollection(HashSet::new));
+    }
+
+    /** Returns the users that are also in previous, but with another role or other privileges, or are suspended since. */
     Set<String> findChangedNames(UserState previous) {
         return entriesByName.values().stream()
                 .map(Entry::user)
@@ -90,7 +133,9 @@ public record UserState(
                     Entry old = previous.entriesByName.get(user.name());
                     return old != null
                             && (old.user().role() != user.role()
-                                    || !old.user().privileges().equals(user.privileges()));
+                                    || !old.user().privileges().equals(user.privileges())
+                                    || (suspendedNames.contains(user.name())
+                                            && !previous.suspendedNames.contains(user.name())));
                 })
                 .map(User::name)
                 .collect(Collectors.toSet());
@@ -98,7 +143,7 @@ public record UserState(
 
     /** Returns whether a submission is authorized. The coordinator that accepted it may have had outdated users. */
     public boolean permits(Submission submission) {
-        Entry entry = entriesByName.get(submission.userName());
+        Entry entry = findActiveEntry(submission.userName());
         return version == 0
                 || (entry != null
                         && entry.user().role() != User.UserRole.SOURCE
@@ -109,8 +154,9 @@ public record UserState(
 
     UserState apply(Command.ChangeUsers change, long nextQueryId) {
         Map<String, Entry> entries = new LinkedHashMap<>();
+        Set<String> remainingNames = findRemainingNames(change);
         for (User user : change.users()) {
-            Entry old = entriesByName.get(user.name());
+            Entry old = remainingNames.contains(user.name()) ? entriesByName.get(user.name()) : null;
             boolean keepsQueries = old == null
                     ? change.configuredUsers() == null
                             && version == 0
@@ -120,10 +166,17 @@ public record UserState(
             entries.put(
                     user.name(), new Entry(user, firstQueryId, old == null ? firstQueryId : old.getFirstOwnQueryId()));
         }
+        new TreeSet<>(remainingNames).forEach(name -> entries.computeIfAbsent(name, entriesByName::get));
         return new UserState(
                 Math.max(change.minVersion(), version + 1),
                 entries,
-                Objects.requireNonNullElse(change.grantVersionsByName(), Map.of()),
+                Objects.requireNonNullElse(change.idsByName(), Map.of()),
+                Objects.requireNonNullElse(change.definitionVersionsByName(), Map.of()),
+                Objects.requireNonNullElse(change.suspendedNames(), Set.of()),
                 revocations.union(Objects.requireNonNullElse(change.addedRevocations(), Revocations.NONE)));
+    }
+
+    private @Nullable Entry findActiveEntry(String name) {
+        return suspendedNames.contains(name) ? null : entriesByName.get(name);
     }
 }

@@ -36,7 +36,7 @@ public record Permission(
     }
 
     /** Returns whether the object is a view, a saved table or a schema. */
-    boolean hasOwnedObject() {
+    public boolean hasOwnedObject() {
         return kind != ObjectKind.ROLE && kind != ObjectKind.SOURCE_TABLE;
     }
 

@@ -29,6 +29,7 @@ public final class RoleDirectory {
     private final RoleState state;
     private final long usersVersion;
     private final Map<String, User> usersByName;
+    private final Set<String> suspendedNames;
     private final Map<String, List<Grant>> grantsByGrantee;
     private final Cache<RightsKey, Rights> rightsCache = Caffeine.newBuilder()
             .executor(Runnable::run)
@@ -41,8 +42,9 @@ public final class RoleDirectory {
 
     private record RightsKey(String userName, String roleName) {}
 
-    public RoleDirectory(RoleState state, long usersVersion, Collection<User> users) {
+    public RoleDirectory(RoleState state, long usersVersion, Collection<User> users, Set<String> suspendedNames) {
         this.state = state;
+        this.suspendedNames = suspendedNames;
         this.usersVersion = usersVersion;
         usersByName = users.stream().collect(Collectors.toMap(User::name, user -> user));
         grantsByGrantee = state.grants().stream()
@@ -59,7 +61,7 @@ public final class RoleDirectory {
 
     /** Returns the same users with other roles. */
     public RoleDirectory withState(RoleState newState) {
-        return new RoleDirectory(newState, usersVersion, usersByName.values());
+        return new RoleDirectory(newState, usersVersion, usersByName.values(), suspendedNames);
     }
 
     /** Returns a user of the topology or of the users API. */
@@ -67,10 +69,17 @@ public final class RoleDirectory {
         return Optional.ofNullable(usersByName.get(name));
     }
 
-    /** Returns whether the name is that of a role, an analyst or an operator. A source is no role. */
+    /** Returns whether a defined user has this name, including a suspended one. */
+    public boolean isDefinedName(String name) {
+        return usersByName.containsKey(name) || suspendedNames.contains(name);
+    }
+
+    /** Returns whether the name is that of a role, an analyst or an operator. A source or a suspended user is no role. */
     public boolean hasRole(String name) {
         User user = usersByName.get(name);
-        return user == null ? state.rolesByName().containsKey(name) : user.role() != User.UserRole.SOURCE;
+        return user == null
+                ? state.rolesByName().containsKey(name) && !suspendedNames.contains(name)
+                : user.role() != User.UserRole.SOURCE;
     }
 
     /** Returns the names for which {@link #hasRole} holds, sorted. */

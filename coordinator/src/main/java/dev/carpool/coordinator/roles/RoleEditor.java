@@ -4,7 +4,11 @@ import static dev.carpool.sql.value.SqlErrors.fail;
 
 import dev.carpool.coordinator.roles.Permission.ObjectKind;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.config.Revocations;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
@@ -27,15 +31,22 @@ public final class RoleEditor {
     static final int MAX_GRANT_COUNT = 200_000;
 
     private final RoleDirectory directory;
+    private final Revocations loggedRevocations;
+    private final long nowMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    private final BitSet usedSlots = new BitSet();
     private final Map<String, Role> rolesByName;
     private final Map<String, Map<Permission, Grant>> grantsByGrantee = new HashMap<>();
     private final Set<String> droppedNames = new HashSet<>();
     private final Map<Permission, Grant> addedGrants = new LinkedHashMap<>();
     private final Set<Permission> removedPermissions = new HashSet<>();
     private final Set<String> revokedKeys = new HashSet<>();
+    private final Map<Integer, Long> revokedSerialsBySlot = new HashMap<>();
 
-    public RoleEditor(RoleDirectory directory) {
+    /** {@code loggedRevocations} must be no older than directory. */
+    public RoleEditor(RoleDirectory directory, Revocations loggedRevocations) {
         this.directory = directory;
+        this.loggedRevocations = loggedRevocations;
+        directory.getState().grants().forEach(grant -> usedSlots.set(grant.slot()));
         rolesByName = new HashMap<>(directory.getState().rolesByName());
     }
 
@@ -72,8 +83,13 @@ public final class RoleEditor {
                 .collect(Collectors.toSet()));
     }
 
-    /** Returns the keys of the grants, attributes and passwords that no restore may bring back. */
-    public Set<String> getRevokedKeys() {
+    /** Returns the grants, attributes and passwords that no restore may bring back. */
+    public Revocations createRevocations() {
+        return Revocations.ofKeys(revokedKeys, nowMicros).union(Revocations.ofSlots(revokedSerialsBySlot));
+    }
+
+    /** Returns the revocations that each add an entry for ever. */
+    Set<String> getRevokedKeys() {
         return revokedKeys;
     }
 
@@ -112,7 +128,7 @@ public final class RoleEditor {
     }
 
     public boolean hasRole(String name) {
-        return directory.findDefinedUser(name).isPresent() ? directory.hasRole(name) : rolesByName.containsKey(name);
+        return directory.isDefinedName(name) ? directory.hasRole(name) : rolesByName.containsKey(name);
     }
 
     /** Returns a role that is not stored yet, or throws if its name is not available. */
@@ -120,7 +136,7 @@ public final class RoleEditor {
         if (name.equals(Permission.PUBLIC) || name.equals("none") || name.startsWith("pg_")) {
             throw fail(ErrorCode.RESERVED_NAME, "role name \"%s\" is reserved", name);
         }
-        if (rolesByName.containsKey(name) || directory.findDefinedUser(name).isPresent()) {
+        if (rolesByName.containsKey(name) || directory.isDefinedName(name)) {
             throw fail(ErrorCode.DUPLICATE_OBJECT, "role \"%s\" already exists", name);
         }
         if (rolesByName.size() >= MAX_ROLE_COUNT) {
@@ -189,8 +205,9 @@ public final class RoleEditor {
     }
 
     void addGrant(Permission permission, @Nullable String ownerName) {
-        Grant grant = new Grant(permission, ownerName, createSerial());
-        if (getGrants(permission.grantee()).putIfAbsent(permission, grant) == null) {
+        if (!getGrants(permission.grantee()).containsKey(permission)) {
+            Grant grant = createGrant(permission, ownerName);
+            getGrants(permission.grantee()).put(permission, grant);
             addedGrants.put(permission, grant);
             if (directory.getState().grants().size() + addedGrants.size() - removedPermissions.size()
                     > MAX_GRANT_COUNT) {
@@ -208,7 +225,9 @@ public final class RoleEditor {
             getGrants(grantee).remove(grant.permission());
             if (addedGrants.remove(grant.permission()) == null) {
                 removedPermissions.add(grant.permission());
-                if (grant.permission().privilege() != Privilege.LDAP_MEMBER) {
+                if (grant.slot() != 0) {
+                    revokedSerialsBySlot.put(grant.slot(), grant.serial());
+                } else if (grant.permission().privilege() != Privilege.LDAP_MEMBER) {
                     revokedKeys.add(grant.getRevocationKey());
                 }
             }
@@ -228,7 +247,7 @@ public final class RoleEditor {
         return found.contains(roleName);
     }
 
-    void removeAllGrants(Predicate<Permission> condition) {
+    public void removeAllGrants(Predicate<Permission> condition) {
         Stream.concat(directory.getState().grants().stream().map(Grant::permission), addedGrants.keySet().stream())
                 .filter(condition)
                 .map(Permission::grantee)
@@ -241,6 +260,17 @@ public final class RoleEditor {
                 grantee,
                 _ -> new HashMap<>(directory.getGrants(grantee).stream()
                         .collect(Collectors.toMap(Grant::permission, grant -> grant))));
+    }
+
+    /** The clock also puts the serial above those that only a log from before a restore had. */
+    private Grant createGrant(Permission permission, @Nullable String ownerName) {
+        if (permission.privilege() == Privilege.LDAP_MEMBER) {
+            return new Grant(permission, ownerName, createSerial(), 0);
+        }
+        int slot = usedSlots.nextClearBit(1);
+        usedSlots.set(slot);
+        return new Grant(
+                permission, ownerName, Math.max(nowMicros, loggedRevocations.getRevokedSerial(slot) + 1), slot);
     }
 
     private static long createSerial() {

@@ -136,8 +136,10 @@ public record RoleState(
      *
      * @param replacedNames the users that were added or removed, which keep no attribute, grant or member
      * @param changedNames the users whose definitions give other rights than before
+     * @param keepsPublicGrants false in entries that took the grants to PUBLIC for those of a user named public
      */
-    public RoleState followUsers(Set<String> replacedNames, Set<String> changedNames, long nextQueryId) {
+    public RoleState followUsers(
+            Set<String> replacedNames, Set<String> changedNames, boolean keepsPublicGrants, long nextQueryId) {
         if (version == 0 || (replacedNames.isEmpty() && changedNames.isEmpty())) {
             return this;
         }
@@ -148,8 +150,9 @@ public record RoleState(
                         new Change(
                                 List.of(),
                                 replacedNames,
-                                findPermissions(
-                                        grant -> replacedNames.stream().anyMatch(grant.permission()::refersToRole))),
+                                findPermissions(grant -> replacedNames.stream()
+                                        .filter(name -> !keepsPublicGrants || !name.equals(Permission.PUBLIC))
+                                        .anyMatch(grant.permission()::refersToRole))),
                         nextQueryId);
     }
 
@@ -204,7 +207,7 @@ public record RoleState(
         Change change = new Change(
                 storedRoles,
                 Set.of(),
-                findPermissions(grant -> revocations.containsKey(grant.getRevocationKey())
+                findPermissions(grant -> grant.isRevoked(revocations)
                         || revokedNames.stream().anyMatch(grant.permission()::refersToRole)));
         return change.isEmpty() ? this : apply(change, nextQueryId);
     }

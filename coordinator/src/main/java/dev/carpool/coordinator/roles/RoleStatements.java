@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 
 /** Applies one role's statement to the roles, with PostgreSQL's checks and errors. */
 public final class RoleStatements {
-    /** Every node stores each revocation permanently, so an analyst's share is bounded. */
+    /** Every node stores each revoked password permanently, so an analyst's share is bounded. */
     static final int MAX_REVOCATION_COUNT_PER_ANALYST = 5000;
 
     static final int MAX_GRANT_COUNT_PER_ANALYST = 10_000;
@@ -190,7 +190,6 @@ public final class RoleStatements {
                 throw fail(
                         ErrorCode.INVALID_GRANT_OPERATION, "role \"%s\" is a member of role \"%s\"", roleName, member);
             }
-            checkRevocationCount();
             editor.addGrant(Permission.ofRole(member, roleName, Privilege.MEMBER), null);
             if (change.hasAdminOption()) {
                 editor.addGrant(Permission.ofRole(member, roleName, Privilege.ADMIN), null);
@@ -214,7 +213,6 @@ public final class RoleStatements {
             if (!change.isGrant()) {
                 revokePrivileges(target, grantee);
             } else {
-                checkRevocationCount();
                 target.privileges()
                         .forEach(privilege -> editor.addGrant(
                                 new Permission(grantee, target.kind(), target.objectId(), target.column(), privilege),
@@ -257,7 +255,6 @@ public final class RoleStatements {
         }
     }
 
-    /** A REVOKE is never refused, so the bound applies to the statements that make further ones possible. */
     private void checkRevocationCount() {
         if (!directory.isOperator(userName)
                 && editor.editRole(userName).revocationCount >= MAX_REVOCATION_COUNT_PER_ANALYST) {

@@ -197,6 +197,8 @@ class QueryTableTest {
                         List.of(unchanged, createAnalyst("bob", Privileges.ALL)),
                         List.of(unchanged, createAnalyst("bob", limited)),
                         null,
+                        null,
+                        null,
                         null),
                 1);
 
@@ -209,8 +211,8 @@ class QueryTableTest {
         List<User> users = List.of(createAnalyst("ann", Privileges.ALL));
         Submission submission = ((Command.Submit) createSubmit("ann", "key")).submission();
         table.apply(new Command.Submit(submission, 0), 1);
-        table.apply(new Command.ChangeUsers(0, 1, List.of(), null, null, null), 1);
-        table.apply(new Command.ChangeUsers(1, 2, users, null, null, null), 1);
+        table.apply(new Command.ChangeUsers(0, 1, List.of(), null, null, null, null, null), 1);
+        table.apply(new Command.ChangeUsers(1, 2, users, null, null, null, null, null), 1);
 
         assertThat(table.apply(new Command.Submit(submission, 0), 1)).isEmpty();
         assertThat(table.apply(new Command.Submit(submission, 1), 1)).isPresent();

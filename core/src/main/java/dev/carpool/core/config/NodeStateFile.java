@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class NodeStateFile<T> {
     private static final Logger LOG = LoggerFactory.getLogger(NodeStateFile.class);
-    /** Version 2 added the shards and zones of a topology. The same reader decodes version 1. */
-    private static final int FORMAT_VERSION = 2;
+    /** Earlier versions lack the shards and zones of a topology, or the suspended users. The same reader decodes them. */
+    private static final int FORMAT_VERSION = 3;
 
     private final Path file;
     private final Class<T> type;

@@ -9,22 +9,27 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** An immutable set of revoked tokens, passwords and grants. Nodes merge their sets by union, so none ever shrinks. */
+/**
+ * An immutable set of revoked tokens, passwords, users and grants. Nodes merge their sets by union, so none forgets a revocation.
+ * Grants come and go with every rebuilt view, so they take turns in numbered slots, and the set has one entry for each slot.
+ */
 public final class Revocations {
     public static final Revocations NONE = new Revocations(List.of());
 
     private static final int ALL_SITES = -1;
     private static final int DIGEST_BYTES = 16;
+    /** No Base64 digest has a space. */
+    private static final String SLOT_PREFIX = "slot ";
 
     private final List<Entry> entries;
     private final Map<String, Long> versionsByDigest;
@@ -34,23 +39,36 @@ public final class Revocations {
      * One revocation.
      *
      * @param siteId the site of a source, which no other site needs to know; -1 for the other roles
-     * @param version the version of the users that made the revocation, which is its time in microseconds
+     * @param version the version of the users that made the revocation, which is its time in microseconds. For a slot, it is the highest revoked serial.
      */
     public record Entry(String digest, int siteId, long version) {
         static Entry of(String digest, User user, long version) {
             return new Entry(digest, user.role() == User.UserRole.SOURCE ? user.siteId() : ALL_SITES, version);
         }
+
+        static Entry forAllSites(String digest, long version) {
+            return new Entry(digest, ALL_SITES, version);
+        }
+
+        private boolean isSlot() {
+            return digest.startsWith(SLOT_PREFIX);
+        }
     }
 
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     Revocations(List<Entry> entries) {
+        versionsByDigest = new HashMap<>();
+        entries.forEach(entry ->
+                versionsByDigest.merge(entry.digest(), entry.version(), entry.isSlot() ? Math::max : Math::min));
         this.entries = entries.stream()
+                .filter(entry ->
+                        !entry.isSlot() || entry.version() == versionsByDigest.getOrDefault(entry.digest(), 0L))
                 .distinct()
                 .sorted(Comparator.comparingLong(Entry::version)
                         .thenComparing(Entry::digest)
                         .thenComparingInt(Entry::siteId))
                 .toList();
-        versionsByDigest = entries.stream().collect(Collectors.toMap(Entry::digest, Entry::version, Math::min));
+
         fingerprint = Json.computeDigest(this.entries);
     }
 
@@ -61,10 +79,17 @@ public final class Revocations {
                 .toList());
     }
 
-    /** Returns the revocations of rights that the keys identify, such as the grants of roles. */
+    /** Returns the revocations of rights that the keys identify, such as the passwords of roles. */
     public static Revocations ofKeys(Collection<String> keys, long version) {
         return new Revocations(keys.stream()
-                .map(key -> new Entry(computeDigest(key), ALL_SITES, version))
+                .map(key -> Entry.forAllSites(computeDigest(key), version))
+                .toList());
+    }
+
+    /** Returns the revocations of the grants in each slot, up to the given serial. */
+    public static Revocations ofSlots(Map<Integer, Long> serialsBySlot) {
+        return new Revocations(serialsBySlot.entrySet().stream()
+                .map(slot -> Entry.forAllSites(SLOT_PREFIX + slot.getKey(), slot.getValue()))
                 .toList());
     }
 
@@ -86,13 +111,16 @@ public final class Revocations {
     }
 
     public Revocations subtract(Revocations other) {
-        Set<Entry> remaining = new HashSet<>(entries);
-        other.entries.forEach(remaining::remove);
-        return new Revocations(List.copyOf(remaining));
+        return new Revocations(streamEntriesOutside(other).toList());
     }
 
     public boolean containsAll(Revocations other) {
-        return equals(other) || new HashSet<>(entries).containsAll(other.entries);
+        return equals(other) || other.streamEntriesOutside(this).findAny().isEmpty();
+    }
+
+    /** Returns the highest revoked serial of a slot, or 0. */
+    public long getRevokedSerial(int slot) {
+        return versionsByDigest.getOrDefault(SLOT_PREFIX + slot, 0L);
     }
 
     /** Returns the version at which a token was revoked, if it was. */
@@ -127,6 +155,14 @@ public final class Revocations {
         return new Revocations(entries.stream()
                 .filter(entry -> entry.siteId() == ALL_SITES || entry.siteId() == siteId)
                 .toList());
+    }
+
+    private Stream<Entry> streamEntriesOutside(Revocations other) {
+        Set<Entry> otherEntries = new HashSet<>(other.entries);
+        return entries.stream()
+                .filter(entry -> entry.isSlot()
+                        ? entry.version() > other.versionsByDigest.getOrDefault(entry.digest(), 0L)
+                        : !otherEntries.contains(entry));
     }
 
     static Stream<String> digestSecrets(User user) {

@@ -6,6 +6,7 @@ import dev.carpool.core.Json;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class UserListTest {
@@ -78,6 +79,57 @@ class UserListTest {
         assertThat(Json.fromText(Json.toText(users), UserList.class)).isEqualTo(users);
         assertThat(Json.fromText("{\"version\": 7, \"users\": []}", UserList.class))
                 .isEqualTo(new UserList(7, List.of()));
+    }
+
+    @Test
+    void revokedSecretsOrRightsSuspendAUserAndItsRemovalEndsIt() {
+        UserList restored = createList(
+                createAnalyst("rotated", "a", PRODUCTS),
+                createAnalyst("narrowed", "b", Privileges.ALL),
+                createAnalyst("replaced", "c", Privileges.ALL));
+        List<User> remaining =
+                List.of(createAnalyst("rotated", "new", PRODUCTS), createAnalyst("narrowed", "b", PRODUCTS));
+        UserList lost = restored.replaceUsers(
+                        2,
+                        Stream.concat(remaining.stream(), Stream.of(createAnalyst("replaced", "c", PRODUCTS)))
+                                .toList())
+                .replaceUsers(3, remaining);
+
+        UserList suspended = restored.addRevocations(lost.getSiteView(1).revocations());
+
+        assertThat(suspended.users()).isEmpty();
+        assertThat(suspended.suspendedNames()).containsExactlyInAnyOrder("rotated", "narrowed");
+        UserList resumed = suspended.replaceUsers(
+                4, List.of(remaining.getFirst(), createAnalyst("replaced", "d", PRODUCTS)), Set.of("narrowed"));
+        assertThat(resumed.idsByName()).isEqualTo(Map.of("rotated", 0L, "narrowed", 0L, "replaced", 4L));
+        assertThat(resumed.suspendedNames()).containsExactly("narrowed");
+        assertThat(restored.addRevocations(
+                                resumed.replaceUsers(5, resumed.users()).revocations())
+                        .suspendedNames())
+                .containsExactly("rotated");
+    }
+
+    @Test
+    void grantVersionOfAnEarlierReleaseIsTheId() {
+        assertThat(Json.fromText(
+                                "{\"version\": 7, \"users\": [], \"grant_versions_by_name\": {\"ana\": 5}}",
+                                UserList.class)
+                        .idsByName())
+                .isEqualTo(Map.of("ana", 5L));
+    }
+
+    @Test
+    void slotKeepsOnlyItsHighestRevokedSerial() {
+        Revocations earlier = Revocations.ofSlots(Map.of(1, 10L, 2, 30L));
+        Revocations later = Revocations.ofSlots(Map.of(1, 20L));
+
+        Revocations merged = earlier.union(later);
+
+        assertThat(merged).isEqualTo(later.union(earlier)).isEqualTo(Revocations.ofSlots(Map.of(1, 20L, 2, 30L)));
+        assertThat(merged.containsAll(earlier)).isTrue();
+        assertThat(earlier.containsAll(merged)).isFalse();
+        assertThat(merged.subtract(earlier)).isEqualTo(later);
+        assertThat(earlier.subtract(merged)).isEqualTo(Revocations.NONE);
     }
 
     private static UserList createList(User... users) {

@@ -32,15 +32,30 @@ public final class UserRoutes {
     private final UserService service;
     private final AuditLog audit;
 
-    /** The body of {@code PUT /v1/users}. Without expectedVersion, it replaces any version. */
+    /**
+     * The body of {@code PUT /v1/users}. Without expectedVersion, it replaces any version.
+     *
+     * @param suspendedNames the suspended users that are not removed
+     * @param dryRun whether to check the definitions without storing them
+     */
     public record Change(
             @Nullable Long expectedVersion,
 
             @JsonSetter(nulls = Nulls.AS_EMPTY, contentNulls = Nulls.FAIL)
-            List<UserDefinition> users) {
+            List<UserDefinition> users,
+
+            @JsonSetter(nulls = Nulls.AS_EMPTY, contentNulls = Nulls.FAIL)
+            Set<String> suspendedNames,
+
+            boolean dryRun) {
         public static Change of(@Nullable Long expectedVersion, List<User> users) {
+            return of(expectedVersion, users, Set.of(), false);
+        }
+
+        public static Change of(
+                @Nullable Long expectedVersion, List<User> users, Set<String> suspendedNames, boolean dryRun) {
             return new Change(
-                    expectedVersion, users.stream().map(UserDefinition::of).toList());
+                    expectedVersion, users.stream().map(UserDefinition::of).toList(), suspendedNames, dryRun);
         }
     }
 
@@ -49,6 +64,7 @@ public final class UserRoutes {
             long version,
             List<String> userNames,
             List<UserDefinition> users,
+            Set<String> suspendedNames,
             Revocations revocations,
             List<String> pendingNodes) {}
 
@@ -72,8 +88,12 @@ public final class UserRoutes {
                     List<User> previous = service.getUsers().users();
                     checkSiteIds(previous, users);
                     checkSettings(previous, users);
-                    service.replaceUsers(change.expectedVersion(), users);
-                    recordChanges(HistoryRoutes.getActor(request), previous, users);
+                    if (change.dryRun()) {
+                        service.checkNewNames(users);
+                    } else {
+                        service.replaceUsers(change.expectedVersion(), users, change.suspendedNames());
+                        recordChanges(HistoryRoutes.getActor(request), previous, users);
+                    }
                     return getStatus();
                 });
     }
@@ -86,6 +106,7 @@ public final class UserRoutes {
                         current.version(),
                         current.users().stream().map(User::name).toList(),
                         current.users().stream().map(UserDefinition::of).toList(),
+                        current.suspendedNames(),
                         current.revocations(),
                         service.findPendingNodes(current.version())));
     }

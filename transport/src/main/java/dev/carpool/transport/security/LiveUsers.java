@@ -21,6 +21,9 @@ import org.slf4j.event.Level;
  * data directory brings back a removed user from node.json.
  */
 public final class LiveUsers {
+    /** The version of the empty list that stands for a damaged file. Every list of the cluster replaces it. */
+    public static final long UNKNOWN_VERSION = -1;
+
     private static final Logger LOG = LoggerFactory.getLogger(LiveUsers.class);
 
     private final NodeStateFile<Content> file;
@@ -34,9 +37,14 @@ public final class LiveUsers {
     public LiveUsers(NodeConfig config) {
         file = new NodeStateFile<>(config, "users", Content.class);
         // A damaged file may have recorded a removal, so the users of node.json cannot replace it.
-        current = file.readIfIntact()
+        UserList initial = file.readIfIntact()
                 .map(Content::received)
                 .orElseGet(() -> new UserList(0, file.exists() ? List.of() : config.users()));
+        // An earlier release has also stored this result of a damaged file.
+        boolean isUnknown = initial.version() == 0
+                && initial.users().isEmpty()
+                && initial.suspendedNames().isEmpty();
+        current = isUnknown ? new UserList(UNKNOWN_VERSION, List.of()).addRevocations(initial.revocations()) : initial;
         stored = current;
         authenticator = new Authenticator(current.users());
     }

@@ -209,7 +209,7 @@ final class HttpServerTest {
     }
 
     @Test
-    void usersAreConfirmedOnlyOnceStoredAndADamagedFileAdmitsNobody() throws IOException {
+    void usersAreConfirmedOnlyOnceStoredAndADamagedFileAdmitsNobodyUntilItIsReplaced() throws IOException {
         startServer("127.0.0.1").close();
         Path file = directory.resolve("marker.users.json");
         Files.createDirectories(file.resolve("obstacle"));
@@ -225,7 +225,10 @@ final class HttpServerTest {
 
         Files.writeString(file, Files.readString(file).replace("\"version\":5", "\"version\":7"));
         startServer("127.0.0.1").close();
-        assertThat(users.get()).isEqualTo(new UserList(0, List.of()));
+        assertThat(users.get().users()).isEmpty();
+
+        users.update(new UserList(0, USERS));
+        assertThat(users.getStored()).isEqualTo(new UserList(0, USERS));
     }
 
     @Test

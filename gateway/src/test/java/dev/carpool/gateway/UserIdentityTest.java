@@ -1,0 +1,211 @@
+package dev.carpool.gateway;
+
+import static dev.carpool.gateway.TestingCoordinators.queryRows;
+import static dev.carpool.gateway.TestingSessions.execute;
+import static dev.carpool.gateway.TestingSessions.getSqlState;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.carpool.coordinator.log.QueryTable;
+import dev.carpool.coordinator.roles.RoleState;
+import dev.carpool.core.Json;
+import dev.carpool.core.config.Privileges;
+import dev.carpool.core.config.User;
+import dev.carpool.core.config.UserList;
+import dev.carpool.gateway.http.UserRoutes;
+import dev.carpool.transport.security.Credentials;
+import dev.carpool.transport.security.LiveUsers;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The log stands for a restored one, and each test hands it the later users or revocations that a hub would report. */
+@Timeout(300)
+class UserIdentityTest {
+    private TestingCoordinators cluster;
+
+    @BeforeEach
+    void startCluster(@TempDir Path directory) throws IOException {
+        cluster = new TestingCoordinators(directory, 1, Map.of());
+    }
+
+    @AfterEach
+    void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void userWhoseSecretsWereRotatedKeepsItsObjectsGrantsAndMemberships() throws SQLException {
+        createOwner();
+        UserList restored = getLiveUsers().get();
+        UserList lost = restored.replaceUsers(restored.version() + 1, listUsers(createUser("alex", "rotated")));
+
+        getLiveUsers().addRevocations(lost.revocations());
+        awaitLoggedVersion(restored.version() + 1);
+
+        assertThat(getSqlState(() -> connect("alex", "first"))).isEqualTo("28P01");
+        assertThat(runQuery("partner", "partner", "TABLE revenue")).isEqualTo("42P01");
+        assertThat(runQuery("operator", "operator", "CREATE USER alex")).isEqualTo("42710");
+        assertThat(putUsers(lost.users())).isEqualTo(200);
+        assertThat(runQuery("alex", "rotated", "SELECT amount, count(*) FROM budget, items GROUP BY 1"))
+                .isEqualTo("[7|250]");
+        assertThat(runQuery("partner", "partner", "TABLE revenue")).isEqualTo("[250]");
+    }
+
+    @Test
+    void laterUserOfARemovedUsersNameGetsNothingOfIt() throws SQLException {
+        createOwner();
+        UserList restored = getLiveUsers().get();
+        UserList lost = restored.replaceUsers(restored.version() + 1, listUsers())
+                .replaceUsers(restored.version() + 2, listUsers(createUser("alex", "second")));
+
+        getLiveUsers().update(lost);
+        awaitLoggedVersion(lost.version());
+
+        for (String sql : List.of("TABLE budget", "TABLE revenue", "TABLE items")) {
+            assertThat(runQuery("alex", "second", sql)).as(sql).isEqualTo("42P01");
+        }
+        assertThat(runQuery("partner", "partner", "TABLE revenue")).isEqualTo("42P01");
+        assertThat(cluster.send(0, "second", "GET", "/v1/history", "").body().get("records"))
+                .isEmpty();
+        assertThat(runQuery("operator", "operator", "TABLE budget")).isEqualTo("[7]");
+    }
+
+    @Test
+    void dropRevokesItsObjectsGrantsWithoutGrowingTheRevocations() throws SQLException {
+        String createSql =
+                "CREATE SCHEMA marts; CREATE TABLE marts.base (id int); CREATE VIEW model AS TABLE marts.base; GRANT USAGE ON SCHEMA marts TO bob; GRANT SELECT ON marts.base, model TO bob";
+        try (Connection owner = connect("ann", "ann")) {
+            execute(owner, "CREATE VIEW kept AS SELECT 1; GRANT SELECT ON kept TO bob");
+            List<?> keptGrants = getTable().getRoles().grants();
+            execute(owner, createSql);
+            RoleState backup = getTable().getRoles();
+
+            for (int count = 0; count < 5; count++) {
+                execute(owner, "DROP SCHEMA marts CASCADE");
+                execute(owner, createSql);
+            }
+
+            RoleState current = getTable().getRoles();
+            assertThat(backup.applyRevocations(getTable().getUsers().revocations(), 0)
+                            .grants())
+                    .isEqualTo(keptGrants);
+            assertThat(current.applyRevocations(getTable().getUsers().revocations(), 0))
+                    .isEqualTo(current);
+            assertThat(getTable().getUsers().revocations().getEntries()).hasSize(3);
+        }
+    }
+
+    @Test
+    void userNamedPublicIsRefusedAndOneOfAnEarlierReleaseLeavesTheGrantsToPublic() throws SQLException {
+        createOwner();
+        assertThat(runQuery("operator", "operator", "GRANT SELECT ON budget TO PUBLIC"))
+                .isEqualTo("00000");
+        List<User> withPublic = listUsers(createUser("public", "wallboard"));
+        assertThat(putUsers(withPublic)).isEqualTo(400);
+
+        UserList earlier = getLiveUsers().get();
+        getLiveUsers().update(earlier.replaceUsers(earlier.version() + 1, withPublic));
+        awaitLoggedVersion(earlier.version() + 1);
+        assertThat(runQuery("public", "wallboard", "CREATE TABLE own (id int); GRANT SELECT ON own TO CURRENT_USER"))
+                .isEqualTo("42939");
+        assertThat(putUsers(listUsers())).isEqualTo(200);
+
+        assertThat(runQuery("partner", "partner", "TABLE budget")).isEqualTo("[7]");
+    }
+
+    @Test
+    void coordinatorWithADamagedFileHasTheConfiguredUsersIfTheyNeverChanged() throws IOException {
+        cluster.stopNode(0);
+        Path marker = cluster.getConfig(0).bootstrapMarker();
+        Files.writeString(marker.resolveSibling(marker.getFileName() + ".users.json"), "{");
+
+        cluster.startNode(0);
+
+        TestingCoordinators.waitUntil(
+                "a token is accepted",
+                () -> cluster.send(0, "ann", "GET", "/v1/status", "").status() == 200);
+    }
+
+    @Test
+    void firstRoleFixesTheConfiguredUsersInTheLog() throws SQLException {
+        assertThat(runQuery("operator", "operator", "CREATE ROLE readers")).isEqualTo("00000");
+
+        assertThat(getTable().getUsers().toUserList().users()).isEqualTo(listUsers());
+    }
+
+    /** Defines alex, who reads items through a role, owns the table budget, and has granted the view revenue to partner. */
+    private void createOwner() throws SQLException {
+        assertThat(putUsers(listUsers(createUser("alex", "first")))).isEqualTo(200);
+        assertThat(
+                        runQuery(
+                                "operator",
+                                "operator",
+                                "CREATE ROLE readers ROLE alex; GRANT SELECT ON items TO readers; CREATE USER partner PASSWORD 'partner'"))
+                .isEqualTo("00000");
+        assertThat(
+                        runQuery(
+                                "alex",
+                                "first",
+                                "CREATE TABLE budget AS SELECT 7 AS amount; CREATE VIEW revenue AS SELECT count(*) FROM items; GRANT SELECT ON revenue TO partner"))
+                .isEqualTo("00000");
+    }
+
+    /** Returns the rows of a query that succeeds, and otherwise the SQLSTATE. */
+    private String runQuery(String name, String password, String sql) throws SQLException {
+        try (Connection connection = connect(name, password)) {
+            String sqlState = getSqlState(connection, sql);
+            return sqlState.equals("00000") && sql.matches("(SELECT|TABLE) .*")
+                    ? queryRows(connection, sql).toString()
+                    : sqlState;
+        }
+    }
+
+    private Connection connect(String name, String password) throws SQLException {
+        return TestingSessions.connect(cluster, 0, name, password, "");
+    }
+
+    private int putUsers(List<User> users) {
+        return cluster.send(0, "operator", "PUT", "/v1/users", Json.toText(UserRoutes.Change.of(null, users)))
+                .status();
+    }
+
+    private List<User> listUsers(User... extraUsers) {
+        return Stream.concat(cluster.getConfig(0).users().stream(), Stream.of(extraUsers))
+                .toList();
+    }
+
+    private static User createUser(String name, String secret) {
+        return new User(
+                name,
+                User.UserRole.ANALYST,
+                0,
+                Credentials.digestToken(secret),
+                Credentials.createVerifier(secret),
+                null,
+                Map.of(),
+                new Privileges(null, Map.of()));
+    }
+
+    private void awaitLoggedVersion(long version) {
+        TestingCoordinators.waitUntil(
+                "the log has the users", () -> getTable().getUsers().version() >= version);
+    }
+
+    private LiveUsers getLiveUsers() {
+        return cluster.getServices(0).users().getLiveUsers();
+    }
+
+    private QueryTable getTable() {
+        return cluster.getServices(0).log().getTable();
+    }
+}
