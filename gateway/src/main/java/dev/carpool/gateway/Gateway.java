@@ -23,7 +23,11 @@ public final class Gateway {
 
     /** Implements {@link CoordinatorNode.ClientProtocols}. */
     public static AutoCloseable start(CoordinatorNode.Services services, Routes routes) {
-        MembershipRoutes.addTo(routes, services.membership(), services.log());
+        MembershipRoutes.addTo(
+                routes,
+                services.membership(),
+                services.log(),
+                services.queries().getRoles());
         CatalogDatabase catalog = new CatalogDatabase();
         new RestoreRoutes(services).addTo(routes);
         ActivityService activity = new ActivityService(services);

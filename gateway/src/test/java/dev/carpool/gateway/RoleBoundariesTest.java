@@ -103,18 +103,7 @@ class RoleBoundariesTest {
         try (Connection owner = createLogin("planner", "");
                 Connection reader = createLogin("scheduler", "")) {
             execute(owner, "CREATE TABLE shifts AS SELECT 1 AS id");
-            TableSchema shifts = new TableSchema(
-                    "shifts", List.of(new ColumnSchema("id", SqlType.INTEGER, false)), List.of("id"), null);
-            List<TableSchema> tables = Stream.concat(TestingScheduler.CATALOG.tables().stream(), Stream.of(shifts))
-                    .toList();
-            assertThat(cluster.send(
-                                    0,
-                                    "operator",
-                                    "PUT",
-                                    "/v1/catalog",
-                                    Json.toText(new MembershipRoutes.CatalogChange(0, tables, false)))
-                            .status())
-                    .isEqualTo(200);
+            setAddedTable("shifts", "id");
 
             for (String sql : List.of(
                     "GRANT SELECT ON shifts TO scheduler",
@@ -179,6 +168,47 @@ class RoleBoundariesTest {
                     .doesNotContain("price");
             assertThat(readSites("operator")).contains("column items.price has another type");
         }
+    }
+
+    @Test
+    void grantEndsWithItsTableOrColumn() throws Exception {
+        String privilegesSql =
+                "SELECT column_name FROM information_schema.column_privileges WHERE grantee = 'payroll' ORDER BY 1";
+        setAddedTable("staff", "id", "note");
+        execute(operator, "CREATE ROLE payroll; GRANT SELECT (id, note) ON staff TO payroll");
+
+        setAddedTable("staff", "id");
+        setAddedTable("staff", "id", "note");
+        assertThat(queryRows(operator, privilegesSql)).containsExactly("id");
+
+        setAddedTable("interim", "id");
+        setAddedTable("staff", "id", "note");
+        assertThat(queryRows(operator, privilegesSql)).isEmpty();
+    }
+
+    /** Changes the schema to the table items and one more. */
+    private static void setAddedTable(String name, String... columnNames) {
+        TableSchema table = new TableSchema(
+                name,
+                Stream.of(columnNames)
+                        .map(column -> new ColumnSchema(column, SqlType.INTEGER, !column.equals("id")))
+                        .toList(),
+                List.of("id"),
+                null);
+        List<TableSchema> tables = Stream.concat(TestingScheduler.CATALOG.tables().stream(), Stream.of(table))
+                .toList();
+        long version = cluster.getServices(0)
+                .membership()
+                .getCatalogService()
+                .getCatalog()
+                .version();
+        TestingCoordinators.Response response = cluster.send(
+                0,
+                "operator",
+                "PUT",
+                "/v1/catalog",
+                Json.toText(new MembershipRoutes.CatalogChange(version, tables, true)));
+        assertThat(response.status()).as("%s", response).isEqualTo(200);
     }
 
     private static String readSites(String token) {

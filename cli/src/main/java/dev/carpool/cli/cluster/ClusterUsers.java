@@ -62,8 +62,10 @@ public final class ClusterUsers {
         try (var _ = directory.lockMembership()) {
             UserList current = readClusterUsers();
             UserFile users = UserFile.read(file).withChangesOf(current);
-            ClusterSpec.require(!users.getEntry(name).unpublished(), "The cluster lacks this definition of user " + name + "; run cluster apply first");
-commitUser(current, isFinish ? users.finishRotation(name) : users.startRotation(name), name);
+            ClusterSpec.require(
+                    !users.getEntry(name).unpublished(),
+                    "The cluster lacks this definition of user " + name + "; run cluster apply first");
+            commitUser(current, isFinish ? users.finishRotation(name) : users.startRotation(name), name);
         }
         return awaitNodes();
     }

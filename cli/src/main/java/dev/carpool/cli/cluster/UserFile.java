@@ -104,13 +104,16 @@ record UserFile(int formatVersion, long usersVersion, List<Entry> users) {
      */
     UserFile withChangesOf(UserList cluster) {
         Authenticator current = new Authenticator(cluster.users());
-// At an equal version the cluster's definitions count too, since rewriting the directory resets them to the accounts.
-boolean isAheadOfCluster = cluster.version() == 0 || cluster.version() < usersVersion;
+        // At an equal version the cluster's definitions count too, since rewriting the directory resets them to the
+        // accounts.
+        boolean isAheadOfCluster = cluster.version() == 0 || cluster.version() < usersVersion;
         return new UserFile(
                 FORMAT_VERSION,
                 usersVersion,
                 users.stream()
-                        .flatMap(entry -> (entry.unpublished() || isAheadOfCluster || cluster.suspendedNames()
+                        .flatMap(entry -> (entry.unpublished()
+                                                || isAheadOfCluster
+                                                || cluster.suspendedNames()
                                                         .contains(
                                                                 entry.account().name())
                                         ? cluster.revocations().removeSecrets(entry.verifiers())

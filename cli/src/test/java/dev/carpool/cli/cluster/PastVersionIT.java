@@ -148,6 +148,8 @@ class PastVersionIT extends RestoreTestBase {
                 execute(owner, "TRUNCATE readers");
 
                 assertRefused(ana, "TABLE own_sales");
+                assertRefused(ana, "TABLE all_sales");
+                execute(ana, "RESET carpool.as_of_version");
                 assertThat(queryText(ana, "SELECT current_user || sale_id FROM all_sales"))
                         .isEqualTo("ana1");
 

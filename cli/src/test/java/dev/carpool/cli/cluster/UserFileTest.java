@@ -16,11 +16,17 @@ class UserFileTest {
     void rotationKeepsTheClustersDefinitionAfterTheDirectoryWasRewritten(@TempDir Path directory) throws IOException {
         List<Account> accounts = List.of(new Account("ana", "analyst", 0, Map.of(), null, null));
         UserFile configured = UserFile.read(directory.resolve("users.json")).withAccounts(accounts);
-        UserList narrowed = new UserList(5, configured.withAccounts(List.of(new Account("ana", "analyst", 0, Map.of(), List.of(1), null))).listVerifiers());
-        UserFile rewritten = configured.withChangesOf(narrowed).markPublished(narrowed).withAccounts(accounts);
+        UserList narrowed = new UserList(
+                5,
+                configured
+                        .withAccounts(List.of(new Account("ana", "analyst", 0, Map.of(), List.of(1), null)))
+                        .listVerifiers());
+        UserFile rewritten =
+                configured.withChangesOf(narrowed).markPublished(narrowed).withAccounts(accounts);
 
         UserFile rotated = rewritten.withChangesOf(narrowed).startRotation("ana");
 
-        assertThat(rotated.getEntry("ana").verifiers().privileges()).isEqualTo(narrowed.users().getLast().privileges());
+        assertThat(rotated.getEntry("ana").verifiers().privileges())
+                .isEqualTo(narrowed.users().getLast().privileges());
     }
 }

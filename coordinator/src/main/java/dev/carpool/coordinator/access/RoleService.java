@@ -8,11 +8,13 @@ import dev.carpool.coordinator.log.QueryRecord;
 import dev.carpool.coordinator.log.UserState;
 import dev.carpool.coordinator.log.ViewState;
 import dev.carpool.coordinator.membership.CatalogService;
+import dev.carpool.coordinator.roles.Permission;
 import dev.carpool.coordinator.roles.Rights;
 import dev.carpool.coordinator.roles.RoleDirectory;
 import dev.carpool.coordinator.roles.RoleEditor;
 import dev.carpool.coordinator.roles.RoleState;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Revocations;
 import dev.carpool.core.config.User;
@@ -87,6 +89,21 @@ public final class RoleService {
         }
     }
 
+    /** Revokes the grants on dropped source tables and columns, so that they do not cover later ones of those names. */
+    public void revokeGrantsOnDroppedNames() {
+        while (true) {
+            // The catalog is read last, so it has every table that was added before one of these grants.
+            RoleDirectory base = getLatestDirectory();
+            CatalogSnapshot current = catalog.getCatalog();
+            RoleEditor editor = createEditor(base);
+            editor.removeAllGrants(permission ->
+                    permission.kind() == Permission.ObjectKind.SOURCE_TABLE && !hasName(current, permission));
+            if (editor.createChange().isEmpty() || tryCommit(base, editor, null)) {
+                return;
+            }
+        }
+    }
+
     RoleEditor createEditor(RoleDirectory base) {
         return new RoleEditor(base, log.getTable().getUsers().revocations());
     }
@@ -109,6 +126,13 @@ public final class RoleService {
             users.publishToCoordinators();
         }
         return true;
+    }
+
+    private static boolean hasName(CatalogSnapshot catalog, Permission permission) {
+        return catalog.findDeclaredTable(permission.objectId()).stream()
+                .flatMap(table -> table.columns().stream())
+                .anyMatch(column ->
+                        permission.column() == null || permission.column().equals(column.declaredName()));
     }
 
     private boolean isOwner(Rights rights, String objectId) {

@@ -2,6 +2,7 @@ package dev.carpool.coordinator.log;
 
 import dev.carpool.coordinator.log.QueryRecord.Active;
 import dev.carpool.coordinator.log.QueryRecord.Finished;
+import dev.carpool.coordinator.roles.AccessHistory;
 import dev.carpool.coordinator.roles.Authorization;
 import dev.carpool.coordinator.roles.OwnerChanges;
 import dev.carpool.coordinator.roles.RoleState;
@@ -43,6 +44,7 @@ public final class QueryTable {
     private long nextQueryId = 1;
     private volatile UserState users = UserState.INITIAL;
     private volatile RoleState roles = RoleState.INITIAL;
+    private volatile AccessHistory accessHistory = AccessHistory.EMPTY;
     private volatile SessionState sessions = SessionState.INITIAL;
     private ViewState views = ViewState.INITIAL;
     private volatile RestoreState restoreState = RestoreState.createInitial(0);
@@ -73,6 +75,7 @@ public final class QueryTable {
             @Nullable ViewState views,
             @Nullable Redefinitions redefinitions,
             @Nullable RoleState roles,
+            @Nullable AccessHistory accessHistory,
             @Nullable CopyOrder copyOrder,
             @Nullable RestoreState restoreState,
             @Nullable Membership membership,
@@ -96,7 +99,7 @@ public final class QueryTable {
                 finishQuery(
                         cancel.queryId(), new Outcome.Cancelled(cancel.cancelledAtMs(), cancel.cost(), cancel.waits()));
             case Command.ChangeUsers change -> {
-                changeUsers(change);
+                changeAccess(users.withConfiguredUsers(change), () -> changeUsers(change));
                 yield Optional.empty();
             }
             case Command.StartSession start -> {
@@ -108,11 +111,11 @@ public final class QueryTable {
                 yield Optional.empty();
             }
             case Command.ChangeViews change -> {
-                changeViews(change);
+                changeAccess(users, () -> changeViews(change));
                 yield Optional.empty();
             }
             case Command.ChangeRoles change -> {
-                changeRoles(change);
+                changeAccess(users, () -> changeRoles(change));
                 yield Optional.empty();
             }
             case Command.Expire expire -> {
@@ -216,6 +219,11 @@ public final class QueryTable {
         return roles;
     }
 
+    /** Returns a history that is no older than the users, roles and views that were read before the call. */
+    public synchronized AccessHistory getAccessHistory() {
+        return accessHistory;
+    }
+
     /** Returns whether a query that was submitted under {@code userName} belongs to the current user or login role of that name. */
     public synchronized boolean isOwner(String userName, long queryId) {
         return roles.findLoginRole(userName).isPresent()
@@ -294,6 +302,7 @@ public final class QueryTable {
                 views,
                 redefinitions,
                 roles,
+                accessHistory,
                 copyOrder,
                 restoreState,
                 membership,
@@ -314,6 +323,7 @@ public final class QueryTable {
         views = Objects.requireNonNullElse(snapshot.views(), ViewState.INITIAL);
         redefinitions = Objects.requireNonNullElse(snapshot.redefinitions(), Redefinitions.INITIAL);
         roles = Objects.requireNonNullElse(snapshot.roles(), RoleState.INITIAL);
+        accessHistory = Objects.requireNonNullElse(snapshot.accessHistory(), AccessHistory.EMPTY);
         copyOrder = Objects.requireNonNullElse(snapshot.copyOrder(), CopyOrder.INITIAL);
         expiredCount = snapshot.expiredCount();
         latestAnsweredVersion = snapshot.latestAnsweredVersion();
@@ -394,16 +404,28 @@ public final class QueryTable {
         return query != null && query.submission().relationVersions().rerunCount() == finish.rerunCount();
     }
 
+    /** Applies a change, and dates what it does to the rights of roles. */
+    private void changeAccess(UserState previousUsers, Runnable change) {
+        AccessState previous = new AccessState(previousUsers, roles, views);
+        long previousChangeVersion = latestChangeVersion;
+        change.run();
+        if (entryMicros != 0) {
+            accessHistory = previous.addChange(
+                    accessHistory,
+                    new AccessState(users, roles, views),
+                    () -> latestChangeVersion > previousChangeVersion ? latestChangeVersion : takeChangeVersion());
+        }
+    }
+
     private void changeUsers(Command.ChangeUsers change) {
         if (change.expectedVersion() != users.version()) {
             return;
         }
-        List<User> configuredUsers = change.configuredUsers();
-        if (configuredUsers == null) {
+        if (change.configuredUsers() == null) {
             users = users.apply(change, nextQueryId);
             return;
         }
-        UserState previous = users.version() == 0 ? UserState.ofConfigured(configuredUsers) : users;
+        UserState previous = users.withConfiguredUsers(change);
         users = previous.apply(change, nextQueryId);
         Set<String> remainingNames = previous.findRemainingNames(change);
         Set<String> replacedNames = new HashSet<>(previous.entriesByName().keySet());

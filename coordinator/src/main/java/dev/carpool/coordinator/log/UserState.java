@@ -65,6 +65,11 @@ public record UserState(
                 Revocations.NONE);
     }
 
+    /** Returns the state that a change replaces, which before the first one has the users of node.json. */
+    UserState withConfiguredUsers(Command.ChangeUsers change) {
+        return version == 0 && change.configuredUsers() != null ? ofConfigured(change.configuredUsers()) : this;
+    }
+
     public UserList toUserList() {
         return new UserList(
                 version,

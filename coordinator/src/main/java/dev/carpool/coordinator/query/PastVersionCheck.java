@@ -1,6 +1,5 @@
 package dev.carpool.coordinator.query;
 
-import dev.carpool.coordinator.access.Namespaces;
 import dev.carpool.coordinator.log.Redefinitions;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
@@ -13,7 +12,12 @@ import dev.carpool.core.query.Namespace;
 import dev.carpool.core.query.SavedTable;
 import dev.carpool.core.query.View;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /** Refuses a query whose names may have stood for other relations or columns at its as_of_version. */
@@ -24,19 +28,22 @@ record PastVersionCheck(Redefinitions redefinitions, Catalog catalog, long versi
             throw createError("the cluster was restored since then, or too many relations were replaced");
         }
         namespace.views().values().stream().filter(view -> !view.isTemporary()).forEach(this::checkRelation);
-        // A table that lists a view's readers is a privilege, and must not be read as it was.
-        if (namespace.roles() != null
-                && !namespace.roles().ownersByName().isEmpty()
-                && namespace.views().values().stream().anyMatch(view -> Namespaces.refersToUser(view.sql()))) {
-            throw createError("a view that filters by its reader has no past versions");
-        }
-        query.referenceColumns().forEach(this::checkColumns);
+        indexReadColumns(query).forEach(this::checkColumns);
+    }
+
+    /** Returns the columns that a query reads of each site and reference table, by their stored names. */
+    static Map<String, Set<String>> indexReadColumns(CompiledQuery query) {
+        Map<String, Set<String>> columnsByTable = new TreeMap<>();
+        BiConsumer<String, Collection<String>> addColumns = (table, columns) ->
+                columnsByTable.computeIfAbsent(table, _ -> new HashSet<>()).addAll(columns);
+        query.referenceColumns().forEach(addColumns);
         for (Fragment fragment : query.fragments()) {
-            fragment.definition().getReadColumns().forEach(this::checkColumns);
+            fragment.definition().getReadColumns().forEach(addColumns);
             Stream.concat(fragment.siteFilter().stream(), fragment.dateFilter().stream())
                     .flatMap(Expressions::streamLookups)
-                    .forEach(lookup -> checkColumns(lookup.table(), List.of(lookup.column())));
+                    .forEach(lookup -> addColumns.accept(lookup.table(), List.of(lookup.column())));
         }
+        return columnsByTable;
     }
 
     private void checkRelation(View view) {

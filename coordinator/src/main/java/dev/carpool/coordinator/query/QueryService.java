@@ -123,6 +123,7 @@ public final class QueryService implements AutoCloseable {
                 keyCheck,
                 new QueryAdmission(admission, retentionLimit, rawRowAdmission),
                 canceller,
+                new PastAccessCheck(log, roles, config.catalog()),
                 clock,
                 settings);
         recomputer = new ResultRecomputer(log, archive, submitter::commitRecomputation, clock);

@@ -44,6 +44,7 @@ final class QuerySubmitter {
     private final StoredKeyCheck keyCheck;
     private final QueryAdmission admission;
     private final QueryCanceller canceller;
+    private final PastAccessCheck pastAccess;
     private final InstantSource clock;
     private final Duration maxClockSkew;
     private final Duration historyRetention;
@@ -62,6 +63,7 @@ final class QuerySubmitter {
             StoredKeyCheck keyCheck,
             QueryAdmission admission,
             QueryCanceller canceller,
+            PastAccessCheck pastAccess,
             InstantSource clock,
             Settings settings) {
         this.log = log;
@@ -72,6 +74,7 @@ final class QuerySubmitter {
         this.keyCheck = keyCheck;
         this.admission = admission;
         this.canceller = canceller;
+        this.pastAccess = pastAccess;
         this.clock = clock;
         maxClockSkew = settings.get(ClusterStateSettings.QUERY_MAX_CLOCK_SKEW);
         historyRetention = settings.get(SiteSettings.SITE_HISTORY_RETENTION);
@@ -179,8 +182,8 @@ final class QuerySubmitter {
                     .map(StoredKeyCheck.Violation::message)
                     .toList();
             try {
-                long queryId = commitQuery(
-                        requester.user(), request, resolution.withNamespace(checked.namespace()), versions, key);
+                long queryId =
+                        commitQuery(requester, request, resolution.withNamespace(checked.namespace()), versions, key);
                 read.admissionListener().accept(resolution.namespace(), warnings);
                 return queryId;
             } catch (CarpoolException e) {
@@ -192,7 +195,12 @@ final class QuerySubmitter {
     }
 
     private long commitQuery(
-            User user, QueryRequest request, Namespaces.Resolution resolution, RelationVersions versions, String key) {
+            Requester requester,
+            QueryRequest request,
+            Namespaces.Resolution resolution,
+            RelationVersions versions,
+            String key) {
+        User user = requester.user();
         long latestVersion =
                 ChronoUnit.MICROS.between(Instant.EPOCH, clock.instant()) + TimeUnit.MICROSECONDS.convert(maxClockSkew);
         if (request.minVersion() > latestVersion) {
@@ -222,6 +230,9 @@ final class QuerySubmitter {
         admission.reserveSlots(submission);
         try {
             CompiledQuery compiled = CarpoolException.joinOrThrow(compiler.compileForAdmission(submission));
+            if (request.isPast()) {
+                pastAccess.checkQuery(requester, resolution.namespace(), compiled, request.pinnedVersion());
+            }
             admission.admitCompiledQuery(submission, compiled);
             CarpoolException.joinOrThrow(log.append(new Command.Submit(submission, log.getMinQueryId())));
         } finally {

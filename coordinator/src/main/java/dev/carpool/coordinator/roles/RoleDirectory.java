@@ -145,6 +145,10 @@ public final class RoleDirectory {
                 .isPresent();
     }
 
+    Collection<User> listDefinedUsers() {
+        return usersByName.values();
+    }
+
     List<Grant> getGrants(String grantee) {
         return grantsByGrantee.getOrDefault(grantee, List.of());
     }

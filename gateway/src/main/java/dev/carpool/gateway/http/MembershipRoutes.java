@@ -1,10 +1,12 @@
 package dev.carpool.gateway.http;
 
+import dev.carpool.coordinator.access.RoleService;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.membership.CatalogService;
 import dev.carpool.coordinator.membership.MembershipService;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.Topology;
 import dev.carpool.transport.http.Access;
@@ -32,7 +34,7 @@ public final class MembershipRoutes {
     /** The body of {@code POST /v1/recovery}. */
     record Recovery(@Nullable String mode) {}
 
-    public static void addTo(Routes routes, MembershipService service, QueryLog log) {
+    public static void addTo(Routes routes, MembershipService service, QueryLog log, RoleService roles) {
         routes.add(
                 "POST",
                 "/v1/recovery",
@@ -52,11 +54,14 @@ public final class MembershipRoutes {
         routes.add("PUT", "/v1/catalog", Access.OPERATOR, request -> {
             log.checkNotRestored();
             CatalogChange change = request.readJson(CatalogChange.class);
-            return applyChange(
-                    change.tables(),
-                    "tables",
-                    tables -> catalog.changeCatalog(
-                            change.expectedVersion(), tables, change.allowDrop(), change.allowRequiredColumns()));
+            return applyChange(change.tables(), "tables", tables -> {
+                // An earlier release, or a crash after the last change, may have left such grants.
+                roles.revokeGrantsOnDroppedNames();
+                CatalogSnapshot changed = catalog.changeCatalog(
+                        change.expectedVersion(), tables, change.allowDrop(), change.allowRequiredColumns());
+                roles.revokeGrantsOnDroppedNames();
+                return changed;
+            });
         });
         routes.add("GET", "/v1/membership", Access.OPERATOR, _ -> HttpResponse.json(200, service.getStatus()));
         routes.add("PUT", "/v1/membership", Access.OPERATOR, request -> {
