@@ -181,7 +181,7 @@ class SessionStateTest {
         for (String interval : List.of("'5'", "'5:30' HOUR", "'5' HOUR TO MINUTE")) {
             assertSqlState("22023", () -> execute("SET TIME ZONE INTERVAL " + interval));
         }
-        execute("SET TIME ZONE INTERVAL '5' HOUR");
+        execute("SET TIME ZONE INTERVAL '-08:00' HOUR; SET TIME ZONE INTERVAL '5' HOUR");
 
         assertThat(queryRows(connection, "SHOW TimeZone")).containsExactly("<+05>-05");
     }

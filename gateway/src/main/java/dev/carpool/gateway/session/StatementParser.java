@@ -216,7 +216,7 @@ public final class StatementParser {
                 .matcher(text);
         // PostgreSQL reads a bare number in the qualifier's last unit, or else as seconds, and HOUR drops the minutes.
         boolean isHourOnly = hasHour && !hasMinute;
-        if (!offset.matches() || (isHourOnly ? offset.group(3) != null : text.matches("[+-]?0?[1-9]\\d?"))) {
+        if (!offset.matches() || (isHourOnly ? text.matches(".*:(?!00)\\d+.*") : text.matches("[+-]?0?[1-9]\\d?"))) {
             throw new CarpoolException(
                     ErrorCode.INVALID_PARAMETER_VALUE,
                     "time zone interval \"%s\" is not hours and minutes".formatted(text));

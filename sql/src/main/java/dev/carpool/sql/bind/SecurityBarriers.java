@@ -59,10 +59,10 @@ final class SecurityBarriers {
                         node instanceof Relation.Aggregate aggregate ? aggregate.calls().stream() : Stream.empty())
                 .map(AggregateCall::output)
                 .collect(Collectors.toSet());
-        return rewrite(
-                root,
-                List.of(),
-                barrier -> countFallible(checked, totals, barrier) > countFallible(barrier.input(), totals, barrier));
+        return rewrite(root, List.of(), barrier -> {
+            Predicate<Expression> mayPass = createPassTest(barrier);
+            return countFallible(checked, totals, mayPass) > countFallible(barrier.input(), totals, mayPass);
+        });
     }
 
     private static boolean isBarrier(Relation relation) {
@@ -70,8 +70,39 @@ final class SecurityBarriers {
                 && (sort.limit() == SITE_BARRIER_LIMIT || sort.limit() == VIEW_BARRIER_LIMIT);
     }
 
-    private static boolean mayPass(Expression value, Sort barrier) {
-        return barrier.limit() == VIEW_BARRIER_LIMIT ? TotalCalls.isTotal(value) : !Expressions.canFail(value);
+    /** A rewrite replaces a view's column by its definition, so the reader's use of a column counts as that expression. */
+    private static Predicate<Expression> createPassTest(Sort barrier) {
+        if (barrier.limit() == SITE_BARRIER_LIMIT) {
+            return value -> !Expressions.canFail(value);
+        }
+        Set<Expression.Column> partialColumns = findPartialColumns(barrier.input());
+        return value -> isTotal(value, partialColumns);
+    }
+
+    /** Returns the output columns whose definitions are not total. */
+    private static Set<Expression.Column> findPartialColumns(Relation relation) {
+        Set<Expression.Column> inherited = Relations.getInputs(relation).stream()
+                .flatMap(input -> findPartialColumns(input).stream())
+                .collect(Collectors.toSet());
+        return switch (relation) {
+            case Relation.Project project -> findPartialOutputs(project.assignments(), inherited);
+            case Relation.Aggregate aggregate -> findPartialOutputs(aggregate.keys(), inherited);
+            case Relation.SetOperation _, Relation.With _, Relation.Recursive _ ->
+                inherited.isEmpty() ? inherited : Set.copyOf(relation.getOutput());
+            default -> inherited;
+        };
+    }
+
+    private static Set<Expression.Column> findPartialOutputs(
+            List<Relation.Assignment> assignments, Set<Expression.Column> partialInputs) {
+        return assignments.stream()
+                .filter(assignment -> !isTotal(assignment.value(), partialInputs))
+                .map(Relation.Assignment::output)
+                .collect(Collectors.toSet());
+    }
+
+    private static boolean isTotal(Expression value, Set<Expression.Column> partialColumns) {
+        return TotalCalls.isTotal(value) && !Predicates.usesAny(value, partialColumns);
     }
 
     /** A barrier that stays gets a copy of the conjuncts above it that cannot fail, so they still select its dates and sites. */
@@ -89,19 +120,20 @@ final class SecurityBarriers {
             return barrier.input();
         }
         List<Expression> safe = conjuncts.stream()
-                .filter(conjunct -> Predicates.usesOnly(conjunct, barrier.getOutput()) && mayPass(conjunct, barrier))
+                .filter(conjunct -> Predicates.usesOnly(conjunct, barrier.getOutput()))
+                .filter(createPassTest(barrier))
                 .toList();
         return new Sort(Relations.createFilter(barrier.input(), safe), barrier.keys(), barrier.limit(), 0);
     }
 
-    private static long countFallible(Relation relation, Set<Expression.Column> totals, Sort barrier) {
+    private static long countFallible(Relation relation, Set<Expression.Column> totals, Predicate<Expression> mayPass) {
         return Relations.streamNodes(relation)
-                .filter(node -> canFail(node, totals, barrier))
+                .filter(node -> canFail(node, totals, mayPass))
                 .count();
     }
 
     /** An expression of nothing but the results of aggregates is evaluated only once these are complete. */
-    private static boolean canFail(Relation node, Set<Expression.Column> totals, Sort barrier) {
+    private static boolean canFail(Relation node, Set<Expression.Column> totals, Predicate<Expression> mayPass) {
         return switch (node) {
             case Relation.TableFunction _, Relation.Recursive _ -> true;
             case Relation.Apply apply when apply.kind() == Relation.ApplyKind.SCALAR -> true;
@@ -109,7 +141,7 @@ final class SecurityBarriers {
             when !aggregate.calls().stream().allMatch(SecurityBarriers::isInfallible) -> true;
             default ->
                 Relations.streamExpressions(node)
-                        .anyMatch(value -> !mayPass(value, barrier)
+                        .anyMatch(value -> !mayPass.test(value)
                                 && !(Predicates.usesOnly(value, totals) && Predicates.usesAny(value, totals)));
         };
     }

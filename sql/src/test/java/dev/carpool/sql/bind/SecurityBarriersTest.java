@@ -63,7 +63,10 @@ class SecurityBarriersTest {
     @BeforeAll
     static void createView() throws SQLException {
         engines = new TestingEngines("extreme_values.sql");
-        String sql = "SELECT * FROM extremes";
+        namespace = createNamespace("SELECT * FROM extremes");
+    }
+
+    private static Namespace createNamespace(String sql) {
         QueryDescription description =
                 new SqlCompiler(engines.getCatalog()).describe(sql, new QueryContext(0, "UTC", List.of()));
         View view = new View("granted", "owner", sql, description.columns(), description.inputs(), "UTC", 0);
@@ -73,7 +76,7 @@ class SecurityBarriersTest {
                 Set.of(),
                 null,
                 null);
-        namespace = new Namespace(Privileges.ALL, 1, Map.of("granted", view), Map.of(), List.of(), roles);
+        return new Namespace(Privileges.ALL, 1, Map.of("granted", view), Map.of(), List.of(), roles);
     }
 
     @AfterAll
@@ -117,6 +120,25 @@ class SecurityBarriersTest {
         assertThat(Relations.streamNodes(plan).filter(SecurityBarriersTest::isBarrier))
                 .singleElement()
                 .satisfies(barrier -> assertThat(streamCallNames(barrier)).containsExactly("="));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id, f8 / i4 AS ratio FROM extremes",
+                "SELECT id, ratio FROM (SELECT id, f8 / i4 AS ratio FROM extremes) AS q",
+                "SELECT id, f8 / i4 AS ratio FROM extremes GROUP BY 1, 2",
+                "SELECT id, f8 AS ratio FROM extremes UNION ALL SELECT id, f8 / i4 FROM extremes",
+                "WITH q AS (SELECT id, f8 / i4 AS ratio FROM extremes) SELECT a.id, b.ratio FROM q a, q b"
+            })
+    void conditionOnAViewColumnThatCanFailStaysAboveTheBarrier(String viewSql) {
+        Relation plan = bind(
+                "SELECT count(*) FROM granted WHERE ratio > 3",
+                new QueryContext(0, "UTC", List.of(), createNamespace(viewSql)));
+
+        assertThat(Relations.streamNodes(plan).filter(SecurityBarriersTest::isBarrier))
+                .singleElement()
+                .satisfies(barrier -> assertThat(streamCallNames(barrier)).doesNotContain(">"));
     }
 
     /** Adds the names of the calls that pass to {@code callNames}. */
