@@ -93,7 +93,7 @@ final class NodeCommand implements Callable<Integer> {
                 reason -> startFailureServer(config, reason),
                 () -> config.dataDirectory().toFile().getUsableSpace() >= MIN_FREE_MIB << 20,
                 System.nanoTime());
-        Runtime.getRuntime().addShutdownHook(new Thread(supervisor::close));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stopNode(supervisor)));
         IdleCollector collector =
                 new IdleCollector(NodeMetrics::getCpuTime, IdleCollector::shrinkHeap, System.nanoTime());
         while (true) {
@@ -103,6 +103,15 @@ final class NodeCommand implements Callable<Integer> {
                 collector.collectIfIdle(System.nanoTime());
             }
         }
+    }
+
+    private static void stopNode(NodeSupervisor supervisor) {
+        supervisor.close();
+        supervisor.findBackupFailure().ifPresent(reason -> {
+            LOG.error("{}", reason);
+            // A shutdown hook has no other way to change the exit status.
+            Runtime.getRuntime().halt(1);
+        });
     }
 
     private static Node startNode(NodeConfig config, SettingWriter settingWriter) {

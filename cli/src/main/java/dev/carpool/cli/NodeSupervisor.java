@@ -2,6 +2,7 @@ package dev.carpool.cli;
 
 import dev.carpool.core.Node;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -21,6 +22,7 @@ final class NodeSupervisor implements AutoCloseable {
     private final Function<String, Runnable> failureServerFactory;
     private final BooleanSupplier hasDiskSpace;
     private State state;
+    private Optional<String> backupFailure = Optional.empty();
     private Duration restartDelay = MIN_RESTART_DELAY;
 
     private sealed interface State {}
@@ -56,6 +58,7 @@ final class NodeSupervisor implements AutoCloseable {
                 }
                 LOG.error("Stopping after a disk error: {}", reason);
                 node.close();
+                backupFailure = node.findBackupFailure();
                 state = new Failed(failureServerFactory.apply(reason), nowNanos);
             });
         } else if (state instanceof Failed(Runnable stopServer, long failedAtNanos)
@@ -66,10 +69,18 @@ final class NodeSupervisor implements AutoCloseable {
         }
     }
 
+    /** After {@link #close}, returns what a backup of the node's directory would lack. */
+    synchronized Optional<String> findBackupFailure() {
+        return backupFailure;
+    }
+
     @Override
     public synchronized void close() {
         switch (state) {
-            case Running running -> running.node().close();
+            case Running running -> {
+                running.node().close();
+                backupFailure = running.node().findBackupFailure();
+            }
             case Failed failed -> failed.stopServer().run();
             case Closed _ -> {}
         }

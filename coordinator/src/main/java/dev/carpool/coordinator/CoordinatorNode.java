@@ -21,6 +21,7 @@ import dev.carpool.core.config.NodeConfig;
 import dev.carpool.protocol.HubConnections;
 import dev.carpool.transport.http.HttpServer;
 import dev.carpool.transport.http.Routes;
+import java.io.File;
 import java.time.InstantSource;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -28,6 +29,7 @@ import java.util.function.Supplier;
 
 /** A running coordinator: the query log, the scheduler while it leads, and the client protocols. */
 public final class CoordinatorNode implements Node {
+    private static final long MIN_FREE_BYTES = 1 << 20;
 
     private final ComponentStack components = new ComponentStack();
 
@@ -35,6 +37,8 @@ public final class CoordinatorNode implements Node {
     private final Routes routes = new Routes().addMetrics();
 
     private Supplier<Optional<String>> failureCheck = Optional::empty;
+
+    private volatile Optional<String> backupFailure = Optional.empty();
 
     private final LiveTopology topology;
 
@@ -103,6 +107,11 @@ public final class CoordinatorNode implements Node {
     }
 
     @Override
+    public Optional<String> findBackupFailure() {
+        return backupFailure;
+    }
+
+    @Override
     public void close() {
         components.close();
     }
@@ -119,6 +128,13 @@ public final class CoordinatorNode implements Node {
         }
     }
 
+    /** The query log writes into preallocated segments, so it can go on committing on a full disk. */
+    private static Optional<String> findLackOfSpace(File directory) {
+        return directory.getUsableSpace() < MIN_FREE_BYTES && directory.getTotalSpace() > 0
+                ? Optional.of("No space left on device: path=" + directory)
+                : Optional.empty();
+    }
+
     private void startServices(
             NodeConfig config,
             QueryScheduler.Factory schedulerFactory,
@@ -131,9 +147,17 @@ public final class CoordinatorNode implements Node {
         ComponentStack closedAfterLog = components.push(new ComponentStack());
         QueryLog log = components.push(QueryLog.start(config, topology, history));
         TableFileService tableFiles = components.push(new TableFileService(config, log, peers, hubs.getHandlers()));
-        closedAfterLog.push(tableFiles::fetchLoggedFiles);
+        closedAfterLog.push(() -> backupFailure = tableFiles.fetchLoggedFiles());
+        CoordinatorHealth health = new CoordinatorHealth(log, history, audit, tableFiles);
         MembershipService membership = components.push(new MembershipService(
-                config, topology, log, peers, hubs, tableFiles::hasMajorityOfCopies, InstantSource.system()));
+                config,
+                topology,
+                log,
+                peers,
+                hubs,
+                tableFiles::hasMajorityOfCopies,
+                health::findRefillReason,
+                InstantSource.system()));
         components.push(new HubReachabilityCheck(log, membership, peers, hubProbe));
         UserService users = components.push(new UserService(config, topology, log, peers, hubs));
         RoleService roles = new RoleService(config, log, membership.getCatalogService(), users);
@@ -151,8 +175,12 @@ public final class CoordinatorNode implements Node {
                 tableFiles,
                 InstantSource.system()));
 
-        failureCheck = log::findFailure;
-        routes.addHealth(() -> log.findUnavailableReason().or(tableFiles::findUnavailableReason));
+        failureCheck = () -> log.findFailure()
+                .or(history::findWriteFailure)
+                .or(audit::findWriteFailure)
+                .or(membership.getCatalogService()::findWriteFailure)
+                .or(() -> findLackOfSpace(config.dataDirectory().toFile()));
+        routes.addHealth(health::findUnhealthyReason);
         components.push(clientProtocols.start(
                 new Services(config, peers, log, membership, users, logins, history, audit, service, tableFiles),
                 routes));

@@ -33,14 +33,21 @@ public final class Gateway {
         ActivityService activity = new ActivityService(services);
         routes.addScrapeListener(new SiteMetrics(services)::updateGauges);
         new StatusRoutes(services, activity).addTo(routes);
-        routes.addWithPrecondition(services.log()::checkNotRestored, () -> {
+        Runnable checkServing = () -> {
+            services.log().checkNotRestored();
+            services.log().checkLease();
+        };
+        routes.addWithPrecondition(checkServing, () -> {
             new QueryRoutes(services, catalog, activity).addTo(routes);
             new TableRoutes(services.queries(), catalog, services.audit()).addTo(routes);
             new HistoryRoutes(services, activity).addTo(routes);
             new CostRoutes(services.queries(), catalog, activity).addTo(routes);
             new UserRoutes(services.users(), services.audit()).addTo(routes);
         });
-        new SessionRoutes(services.users().getSessions(), services.logins(), services.audit()).addTo(routes);
+        routes.addWithPrecondition(
+                services.log()::checkLease,
+                () -> new SessionRoutes(services.users().getSessions(), services.logins(), services.audit())
+                        .addTo(routes));
         ConsoleRoutes.addTo(routes);
         return PostgresServer.start(services, catalog, activity);
     }

@@ -354,7 +354,7 @@ class CoordinatorFailureTest {
         }
     }
 
-    private static List<Path> findLogFiles(TestingCoordinators cluster, int nodeIndex, String namePattern) {
+    static List<Path> findLogFiles(TestingCoordinators cluster, int nodeIndex, String namePattern) {
         return listFiles(cluster.getConfig(nodeIndex)
                         .dataDirectory()
                         .resolve("query-log")

@@ -6,6 +6,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
 import dev.carpool.core.config.LiveTopology;
+import dev.carpool.core.config.Membership;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Role;
@@ -39,6 +40,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -67,7 +69,7 @@ final class TestingCoordinators implements AutoCloseable {
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final List<NodeConfig> configs = new ArrayList<>();
     private final Map<Integer, CoordinatorNode> nodesByIndex = new HashMap<>();
-    private final Map<Integer, CoordinatorNode.Services> servicesByIndex = new HashMap<>();
+    private final Map<Integer, CoordinatorNode.Services> servicesByIndex = new ConcurrentHashMap<>();
 
     record Response(int status, JsonNode body, Optional<String> retryAfter) {
         String getErrorCode() {
@@ -159,6 +161,10 @@ final class TestingCoordinators implements AutoCloseable {
         return configs.get(index);
     }
 
+    CoordinatorNode getNode(int index) {
+        return nodesByIndex.get(index);
+    }
+
     CoordinatorNode.Services getServices(int index) {
         return servicesByIndex.get(index);
     }
@@ -228,8 +234,12 @@ final class TestingCoordinators implements AutoCloseable {
         if (request.publication() != null) {
             // A real hub receives the topology in a separate call.
             LiveTopology topology = topologiesByHub.get(hubName);
+            Topology published = Optional.ofNullable(servicesByIndex.get(index))
+                    .flatMap(services -> services.log().getTable().findMembership())
+                    .map(Membership::getConnectedTopology)
+                    .orElseGet(topology::get);
             topology.update(new LiveTopology.Versioned(
-                    request.publication().latestChange().version(), topology.get()));
+                    request.publication().latestChange().version(), published));
         }
         return CompletableFuture.completedFuture(
                 commitIndexStoresByHub.get(hubName).exchangeMark(request));

@@ -4,6 +4,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ComponentStack;
 import dev.carpool.core.CpuStarvation;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
 import dev.carpool.core.Node;
 import dev.carpool.core.catalog.LiveCatalog;
 import dev.carpool.core.config.HubComputeSettings;
@@ -13,6 +14,7 @@ import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Settings;
+import dev.carpool.core.config.Shard;
 import dev.carpool.engine.compute.FragmentEvaluator;
 import dev.carpool.engine.compute.WorkerPool;
 import dev.carpool.engine.memory.DatabaseMemory;
@@ -22,9 +24,11 @@ import dev.carpool.hub.execute.ObservedSiteGateway;
 import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.link.SiteLinks;
 import dev.carpool.hub.link.UserRelay;
+import dev.carpool.hub.result.ResultService;
 import dev.carpool.hub.store.HubStore;
 import dev.carpool.protocol.CommitIndexStore;
 import dev.carpool.protocol.HubConnections;
+import dev.carpool.protocol.HubCopies;
 import dev.carpool.protocol.StopAnnouncer;
 import dev.carpool.sql.function.PostgresFunctions;
 import dev.carpool.storage.Database;
@@ -131,6 +135,17 @@ public final class HubNode implements Node {
                 peers));
         executor.registerMethods(handlers, processFile.getPreviousExit());
         failureChecks.add(executor::findStorageFailure);
+        ResultService results = executor.getResults();
+        Supplier<Optional<String>> refillReason = () ->
+                results.findRefillReason().or(() -> findUnfilledReason(store, Shard.getSites(shards.get().stream())));
+        handlers.restrictTo(topology::isCoordinator)
+                .register(
+                        HubCopies.METHOD,
+                        (_, _) -> new HubCopies(
+                                results.describeCopies(),
+                                store.getFilledSites(),
+                                store.getSkippedSites(),
+                                refillReason.get().orElse(null)));
         LiveUsers users = new LiveUsers(config);
         UserRelay.register(handlers, topology, users, config.tls());
         StopAnnouncer announcer = new StopAnnouncer(topology);
@@ -142,13 +157,22 @@ public final class HubNode implements Node {
                 RpcOptions.of(config).withRevocations(topology::isRevoked).withLinkLimits(topology),
                 handlers));
         links.prefetchReferences();
+        results.startRefill();
         components.push(HttpServer.start(
                 config,
                 users,
                 routes.addHealth(() -> LiveCatalog.from(config.catalog())
                         .findMismatch()
                         .or(executor::findDiskStall)
-                        .or(links::findUnreadyReason))));
+                        .or(links::findUnreadyReason)
+                        .or(refillReason))));
+    }
+
+    private static Optional<String> findUnfilledReason(HubStore store, IntRanges ownSites) {
+        long siteCount = store.getUnfilledSites().intersect(ownSites).getSize();
+        return siteCount == 0
+                ? Optional.empty()
+                : Optional.of("%s the retained data: site_count=%d".formatted(REFILL_REASON, siteCount));
     }
 
     /** A database holds only what a hub can obtain again, so it is in memory and spills to the data directory. */

@@ -35,7 +35,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import jdk.jfr.consumer.RecordingStream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -201,6 +203,23 @@ class SiteNodeTest {
         assertThat(post("/v1/transactions", "unknown", "{'changes': []}").status())
                 .isEqualTo(401);
         assertThat(post("/v1/recovery", "till", "{'mode': 'import'}").status()).isEqualTo(403);
+    }
+
+    @Test
+    void synchronizesTheTokenOfACommitBeforeItsReply() throws Exception {
+        List<String> forcedPaths = new CopyOnWriteArrayList<>();
+        try (RecordingStream recording = new RecordingStream()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.onEvent(event -> forcedPaths.add(event.getString("path")));
+            recording.startAsync();
+            assertThat(post("/v1/transactions", "till", "{'changes': [%s]}".formatted(UPSERT))
+                            .status())
+                    .isEqualTo(200);
+            recording.stop();
+        }
+
+        assertThat(forcedPaths)
+                .contains(config.dataDirectory().resolve("commit-tokens.jsonl").toString());
     }
 
     @Test

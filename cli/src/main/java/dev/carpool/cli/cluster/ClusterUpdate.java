@@ -190,7 +190,12 @@ public final class ClusterUpdate {
                                 "votes once it has caught up"),
                         describe(
                                 membership.leavingCoordinators().stream().map(NodeAddress::name),
-                                "votes until the added coordinators do and a majority of the others is reachable"))
+                                "votes until the added coordinators do, and a majority of the others is reachable and has its data"),
+                        status.copyingNodes().entrySet().stream()
+                                .map(node -> new ProgressWait.Pending(
+                                        node.getKey(),
+                                        node.getValue(),
+                                        node.getValue().startsWith(dev.carpool.core.Node.REFILL_REASON))))
                 .flatMap(Function.identity())
                 .toList();
     }

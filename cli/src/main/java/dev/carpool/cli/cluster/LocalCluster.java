@@ -285,6 +285,7 @@ public final class LocalCluster {
     private static boolean isWorking(String unhealthyReason) {
         return unhealthyReason.equals(ClusterClient.STARTING)
                 || unhealthyReason.equals(SegmentScheduler.BUILDING_REASON)
+                || unhealthyReason.startsWith(dev.carpool.core.Node.REFILL_REASON)
                 || PostgresSource.isCopying(unhealthyReason);
     }
 

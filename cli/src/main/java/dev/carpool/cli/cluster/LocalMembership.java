@@ -180,11 +180,9 @@ public final class LocalMembership {
             checkMajorityRuns(name);
         }
         applySpec(name, remaining);
-        try {
-            waitForChange(name);
-        } finally {
-            cluster.stopNode(node);
-        }
+        // A coordinator that still votes may hold the only copy of a table file, so a failed wait leaves it running.
+        waitForChange(name);
+        cluster.stopNode(node);
     }
 
     private void checkMajorityRuns(String removedName) throws IOException {

@@ -45,9 +45,8 @@ class MembershipIT {
             try {
                 replaceSite(testing);
                 assertThat(testing.membership.addMachine(Role.HUB)).isEqualTo("hub-3");
+                assertThatThrownBy(() -> keepOnlyLastHub(testing)).hasMessageContaining("results have no copy");
                 testing.membership.removeNode("hub-1");
-                assertThatThrownBy(() -> testing.membership.removeNode("hub-2"))
-                        .hasMessageContaining("results have no copy");
                 assertThat(testing.membership.addMachine(Role.COORDINATOR)).isEqualTo("coordinator-2");
                 testing.membership.removeNode("coordinator-1");
                 assertThat(testing.querySum()).isEqualTo(5);
@@ -57,8 +56,20 @@ class MembershipIT {
             for (Future<Boolean> client : clients) {
                 client.get();
             }
-            testing.killNodeAndDeleteData("hub-2");
-            testing.cluster.startNode("hub-2");
+            ClusterFile.Node coordinator = testing.cluster.readClusterFile().getNode("coordinator-2");
+            String resultPath = "/v1/queries/"
+                    + testing.send(coordinator, "/v1/queries", Map.of("sql", "SELECT random(), sum(amount) FROM sales"))
+                            .path("query_id")
+                            .asText()
+                    + "?wait_ms=60000";
+            JsonNode randomRows = testing.send(coordinator, resultPath, null).get("rows");
+            for (String hub : List.of("hub-2", "hub-3")) {
+                testing.killNodeAndDeleteData(hub);
+                testing.cluster.startNode(hub);
+            }
+            assertThat(testing.send(coordinator, resultPath, null).get("rows"))
+                    .isNotNull()
+                    .isEqualTo(randomRows);
             assertThat(testing.querySum()).isEqualTo(5);
 
             testing.cluster.stop();
@@ -98,6 +109,20 @@ class MembershipIT {
 
                 assertThat(client.getMembership().voters()).hasSize(2);
             }
+        }
+    }
+
+    private static void keepOnlyLastHub(TestingCluster testing) throws Exception {
+        try (ClusterClient client = new ClusterClient(testing.cluster.readClusterFile())) {
+            Membership membership = client.getMembership().membership();
+            Topology current = membership.topology();
+            client.changeTopology(
+                    membership.version(),
+                    new Topology(
+                            current.coordinators(),
+                            List.of(current.hubs().getLast()),
+                            current.sites(),
+                            current.backboneMbit()));
         }
     }
 

@@ -71,6 +71,7 @@ public final class RoleService {
 
     /** Throws INSUFFICIENT_PRIVILEGE if a user has lost a right on which the result of one of its queries depends. */
     public void checkResult(User user, QueryRecord query) {
+        log.checkLease();
         if (user.role() == User.UserRole.OPERATOR
                 || (log.getTable().getRoles().version() == 0 && query.getScope() == null)) {
             return;

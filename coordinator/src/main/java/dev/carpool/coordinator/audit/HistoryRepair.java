@@ -15,10 +15,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -27,23 +29,24 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Copies the history that this coordinator has skipped from each of the others. A file keeps the gap across restarts. */
+/** Copies the records of one log that this coordinator lacks from each of the others. A file keeps the gap across restarts. */
 final class HistoryRepair implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(HistoryRepair.class);
-    private static final RpcMethod<Period, Batch> COPY =
-            new RpcMethod<>(MethodId.COPY_HISTORY, Period.class, Batch.class, Priority.BULK);
-    private static final Duration TIMEOUT = Duration.ofMinutes(2);
-    private static final int BATCH_SIZE = 4000;
+    /** Covers clock skew, and the writes that a power loss can undo. */
+    private static final Duration OVERLAP = Duration.ofMinutes(10);
 
-    /** This many of the largest records stay within the byte limit of a search. */
-    private static final int SMALL_BATCH_SIZE = 500;
+    private static final Logger LOG = LoggerFactory.getLogger(HistoryRepair.class);
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
+    private static final long STEP_INTERVAL_MS = 100;
+    private static final int BATCH_SIZE = 4000;
 
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("history-repair").factory());
+    private final RpcMethod<Period, Batch> copyMethod;
     private final RecordLog records;
     private final Path file;
     private final CoordinatorPeers peers;
     private volatile @Nullable Gap gap;
+    private volatile @Nullable String writeFailure;
 
     /** The bounds are inclusive. */
     record Period(long fromMs, long toMs) {
@@ -51,42 +54,82 @@ final class HistoryRepair implements AutoCloseable {
         boolean isEmpty() {
             return toMs < fromMs;
         }
+
+        /** Returns the shortest period that contains both. */
+        Period span(@Nullable Period other) {
+            return other == null ? this : new Period(Math.min(fromMs, other.fromMs), Math.max(toMs, other.toMs));
+        }
     }
 
     /** The newest records of a period, and the part of the period that may have more. */
     record Batch(List<JsonNode> records, Period remaining) {}
 
-    /** Only the timer's thread uses remainingByPeer. */
-    private record Gap(Period period, Map<String, Period> remainingByPeer) {}
+    private record Gap(Period period, Map<String, Period> remainingByPeer) {
+        boolean isCopiedFrom(String peer) {
+            return remainingByPeer.getOrDefault(peer, period).isEmpty();
+        }
+    }
 
-    HistoryRepair(RecordLog records, Path file, CoordinatorPeers peers) {
+    HistoryRepair(RecordLog records, MethodId methodId, Path file, CoordinatorPeers peers) {
+        copyMethod = new RpcMethod<>(methodId, Period.class, Batch.class, Priority.BULK);
         this.records = records;
         this.file = file;
         this.peers = peers;
         if (Files.exists(file)) {
-            gap = new Gap(readPeriod(file), new HashMap<>());
+            gap = new Gap(readPeriod(file), new ConcurrentHashMap<>());
         }
-        peers.getHandlers().register(COPY, (period, _) -> readBatch(period));
-        PeriodicTasks.scheduleTask(timer, this::copyGap, 1, 1, TimeUnit.SECONDS);
+        peers.getHandlers().register(copyMethod, (period, _) -> readBatch(period));
+        PeriodicTasks.scheduleTask(timer, this::copyGap, STEP_INTERVAL_MS, STEP_INTERVAL_MS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Adds the period from the overlap before fromMs. It has no end, since another node's clock may be ahead. */
+    void addGapSince(long fromMs) {
+        long nowMs = System.currentTimeMillis();
+        addGap(new Period(Math.max(0, Math.min(fromMs, nowMs) - OVERLAP.toMillis()), Long.MAX_VALUE));
     }
 
     synchronized void addGap(Period period) {
         Gap earlier = gap;
-        Period merged = earlier == null
-                ? period
-                : new Period(
-                        Math.min(earlier.period.fromMs, period.fromMs), Math.max(earlier.period.toMs, period.toMs));
-        gap = new Gap(merged, new HashMap<>());
+        Period merged = period.span(earlier == null ? null : earlier.period);
+        gap = new Gap(merged, new ConcurrentHashMap<>());
         try {
+            DurableFiles.createDirectories(Objects.requireNonNull(file.getParent()));
             DurableFiles.replaceFile(file, ChecksummedJson.encode(merged));
         } catch (IOException e) {
-            LOG.warn("Cannot write {}, so a restart ends the copy of the history: {}", file, e.toString());
+            writeFailure = "Cannot write %s: %s".formatted(file, e);
         }
+    }
+
+    /** Returns whether a connected coordinator may have records that this one lacks. */
+    boolean isCopying() {
+        Gap current = gap;
+        return current != null && listConnectedPeers().stream().anyMatch(peer -> !current.isCopiedFrom(peer));
+    }
+
+    /** Returns whether the period overlaps a gap that is being copied, or that no other coordinator has filled. */
+    boolean isIncomplete(Period period) {
+        Gap current = gap;
+        return current != null
+                && current.period.fromMs <= period.toMs
+                && period.fromMs <= current.period.toMs
+                && (isCopying() || peers.getPeerNames().stream().noneMatch(current::isCopiedFrom));
+    }
+
+    /** Returns the error of a write of the log or of the gap's file. */
+    Optional<String> findWriteFailure() {
+        return records.findWriteFailure().or(() -> Optional.ofNullable(writeFailure));
     }
 
     @Override
     public void close() {
         timer.shutdownNow();
+    }
+
+    private List<String> listConnectedPeers() {
+        List<String> disconnectedNames = peers.getDisconnectedNames();
+        return peers.getPeerNames().stream()
+                .filter(peer -> !disconnectedNames.contains(peer))
+                .toList();
     }
 
     private static Period readPeriod(Path file) {
@@ -99,16 +142,16 @@ final class HistoryRepair implements AutoCloseable {
     }
 
     private void copyGap() {
+        records.takeDroppedPeriod().ifPresent(this::addGap);
         Gap current = gap;
         if (current == null) {
             return;
         }
         try {
-            boolean isComplete = true;
-            for (String peer : peers.getPeerNames()) {
-                isComplete &= copyFromPeer(peer, current);
+            for (String peer : listConnectedPeers()) {
+                copyFromPeer(peer, current);
             }
-            if (isComplete) {
+            if (peers.getPeerNames().stream().allMatch(current::isCopiedFrom)) {
                 closeGap(current);
             }
         } catch (InterruptedException e) {
@@ -125,20 +168,17 @@ final class HistoryRepair implements AutoCloseable {
         }
     }
 
-    /** Returns whether the peer has nothing more. */
-    private boolean copyFromPeer(String peer, Gap current) throws InterruptedException {
+    private void copyFromPeer(String peer, Gap current) throws InterruptedException {
         try {
             Period period = current.remainingByPeer.getOrDefault(peer, current.period);
             while (!period.isEmpty()) {
-                Batch batch = CarpoolException.joinOrThrow(peers.call(peer, COPY, period, TIMEOUT));
+                Batch batch = CarpoolException.joinOrThrow(peers.call(peer, copyMethod, period, TIMEOUT));
                 addMissingRecords(batch.records);
                 period = batch.remaining;
                 current.remainingByPeer.put(peer, period);
             }
-            return true;
         } catch (RuntimeException e) {
-            LOG.debug("Cannot copy the history from {}; retrying", peer, e);
-            return false;
+            LOG.debug("Cannot copy the records of {} from {}; retrying", file, peer, e);
         }
     }
 
@@ -150,7 +190,9 @@ final class HistoryRepair implements AutoCloseable {
         Period period = new Period(RecordFiles.getTimeMs(copies.getLast()), RecordFiles.getTimeMs(copies.getFirst()));
         Set<String> ownRecords =
                 readBatch(period).records.stream().map(JsonNode::toString).collect(Collectors.toSet());
-        copies.stream().filter(copy -> !ownRecords.contains(copy.toString())).forEach(records::addRecord);
+        copies.stream()
+                .filter(copy -> !ownRecords.contains(copy.toString()))
+                .forEach(copy -> records.addRecord(copy, RecordFiles.getTimeMs(copy), 1));
         records.synchronizeFiles();
     }
 
@@ -163,13 +205,14 @@ final class HistoryRepair implements AutoCloseable {
         if (hour.isEmpty()) {
             return new Batch(List.of(), hour);
         }
-        try {
-            return readBatch(period, hour, BATCH_SIZE);
-        } catch (CarpoolException e) {
-            if (e.getCode() != ErrorCode.PROGRAM_LIMIT_EXCEEDED) {
-                throw e;
+        for (int limit = BATCH_SIZE; ; limit = Math.ceilDiv(limit, 8)) {
+            try {
+                return readBatch(period, hour, limit);
+            } catch (CarpoolException e) {
+                if (e.getCode() != ErrorCode.PROGRAM_LIMIT_EXCEEDED || limit == 1) {
+                    throw e;
+                }
             }
-            return readBatch(period, hour, SMALL_BATCH_SIZE);
         }
     }
 

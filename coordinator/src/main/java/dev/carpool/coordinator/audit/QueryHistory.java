@@ -11,14 +11,20 @@ import dev.carpool.coordinator.log.Submission;
 import dev.carpool.coordinator.roles.ResultScope;
 import dev.carpool.coordinator.schedule.QueryScheduler;
 import dev.carpool.coordinator.schedule.Waits;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ChecksummedJson;
+import dev.carpool.core.DurableFiles;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.QueryLogSettings;
 import dev.carpool.core.fairness.Cost;
+import dev.carpool.protocol.CommitMark;
 import dev.carpool.transport.rpc.MethodId;
 import java.io.IOException;
-import java.time.Duration;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -26,20 +32,19 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Every acknowledged query. Each coordinator records an outcome when it applies it from the query log. */
 public final class QueryHistory implements QueryLog.OutcomeListener, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(QueryHistory.class);
     private static final int MAX_TEXT_LENGTH = 8192;
-
-    /** Covers clock skew, and the writes that a power loss can undo. */
-    private static final Duration REPLAY_OVERLAP = Duration.ofMinutes(10);
 
     private final RecordLog records;
     private final HistoryRepair repair;
     private final SubmissionArchive submissions;
 
-    /** A restarted coordinator applies its log again. It has recorded the outcomes before this time already. */
-    private final long recordedUntilMs;
+    private final Path markFile;
 
     /**
      * One query.
@@ -86,31 +91,60 @@ public final class QueryHistory implements QueryLog.OutcomeListener, AutoCloseab
                 false,
                 config,
                 peers);
-        repair = new HistoryRepair(records, config.dataDirectory().resolve("history-gap.json"), peers);
+        repair = new HistoryRepair(
+                records, MethodId.COPY_HISTORY, config.dataDirectory().resolve("history-gap.json"), peers);
         submissions = new SubmissionArchive(config, peers);
-        recordedUntilMs = Math.min(records.getLastWriteMs(), System.currentTimeMillis()) - REPLAY_OVERLAP.toMillis();
+        markFile = config.dataDirectory().resolve("history-mark.json");
     }
 
     @Override
     public void recordOutcome(QueryRecord.Active query, Outcome outcome) {
-        if (outcome.completedAtMs() >= recordedUntilMs) {
-            records.addRecord(createEntry(query, outcome, outcome.completedAtMs()));
-            if (outcome instanceof Outcome.Succeeded success) {
-                submissions.recordSubmission(query, success);
-            }
+        records.addRecord(createEntry(query, outcome, outcome.completedAtMs()), outcome.completedAtMs(), 1);
+        if (outcome instanceof Outcome.Succeeded success) {
+            submissions.recordSubmission(query, success);
+        }
+    }
+
+    @Override
+    public CommitMark readRecordedMark() {
+        try {
+            return ChecksummedJson.decode(Files.readAllBytes(markFile), CommitMark.class);
+        } catch (IOException e) {
+            LOG.debug("Cannot read {}, so every outcome of the log is recorded again", markFile, e);
+            return CommitMark.NONE;
+        }
+    }
+
+    @Override
+    public synchronized void saveRecordedMark(CommitMark mark) {
+        try {
+            synchronizeOutcomes();
+            DurableFiles.replaceFile(markFile, ChecksummedJson.encode(mark));
+        } catch (IOException | CarpoolException e) {
+            LOG.debug("Cannot write {}, so a restart records more outcomes again", markFile, e);
         }
     }
 
     @Override
     public void synchronizeOutcomes() {
         records.synchronizeFiles();
+        submissions.synchronizeFiles();
     }
 
     @Override
     public void recordGap() {
-        long nowMs = System.currentTimeMillis();
-        long fromMs = records.findLatestHourMs(nowMs).orElse(0) - REPLAY_OVERLAP.toMillis();
-        repair.addGap(new HistoryRepair.Period(Math.max(0, fromMs), nowMs + REPLAY_OVERLAP.toMillis()));
+        long fromMs = records.findLatestHourMs(System.currentTimeMillis()).orElse(0);
+        repair.addGapSince(fromMs);
+        submissions.getRepair().addGapSince(fromMs);
+    }
+
+    /** Returns whether a connected coordinator may have outcomes or submissions that this one lacks. */
+    public boolean isCopying() {
+        return repair.isCopying() || submissions.getRepair().isCopying();
+    }
+
+    public Optional<String> findWriteFailure() {
+        return repair.findWriteFailure().or(submissions.getRepair()::findWriteFailure);
     }
 
     /** Returns the matching queries. Those of {@code activeQueries} that still have no outcome count as running at nowMs. */
@@ -128,9 +162,14 @@ public final class QueryHistory implements QueryLog.OutcomeListener, AutoCloseab
                 finished.unreachableCoordinators());
     }
 
-    /** Like {@link #findQueries}, but without a limit, and only from this coordinator. */
+    /** Like {@link #findQueries}, but without a limit, and only from this coordinator. Throws CANNOT_CONNECT_NOW while it lacks records of the period. */
     public Scan scanQueries(RecordFilter filter, List<QueryRecord.Active> activeQueries, long nowMs)
             throws IOException {
+        if (repair.isIncomplete(new HistoryRepair.Period(filter.fromMs(), filter.toMs()))) {
+            throw new CarpoolException(
+                    ErrorCode.CANNOT_CONNECT_NOW,
+                    "This coordinator has not yet copied the query history of that period. Retry, or use another coordinator");
+        }
         List<JsonNode> running = activeQueries.stream()
                 .<JsonNode>map(query -> Json.MAPPER.valueToTree(createEntry(query, null, nowMs)))
                 .filter(filter::matches)

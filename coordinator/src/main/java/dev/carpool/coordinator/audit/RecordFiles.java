@@ -78,7 +78,8 @@ final class RecordFiles {
                 .entrySet()) {
             Path file = batch.getKey();
             // Unless this process has completed the file's last write, its last line may be cut off.
-            String prefix = terminatedFiles.remove(file) || !Files.exists(file) ? "" : "\n";
+            boolean isNew = !Files.exists(file);
+            String prefix = terminatedFiles.remove(file) || isNew ? "" : "\n";
             String lines =
                     batch.getValue().stream().map(JsonNode::toString).collect(Collectors.joining("\n", prefix, "\n"));
             Files.write(
@@ -88,6 +89,9 @@ final class RecordFiles {
                     StandardOpenOption.APPEND,
                     isDurable ? StandardOpenOption.DSYNC : StandardOpenOption.WRITE);
             terminatedFiles.add(file);
+            if (isDurable && isNew) {
+                DurableFiles.syncParentDirectory(file);
+            }
             if (Files.size(file) > Math.clamp(maxByteCount / 8, MIN_PART_BYTES, MAX_PART_BYTES)) {
                 compressFile(file);
                 deleteOldestFiles();

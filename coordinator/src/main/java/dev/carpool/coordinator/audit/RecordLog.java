@@ -1,10 +1,12 @@
 package dev.carpool.coordinator.audit;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.carpool.coordinator.CoordinatorPeers;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
+import dev.carpool.core.Lists;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.transport.PeriodicTasks;
 import dev.carpool.transport.rpc.MethodId;
@@ -16,27 +18,32 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.TreeMap;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A log that each coordinator writes to its own disk, and that is read as the union over the coordinators. Writing
- * never delays a query: it happens in the background, and a record that the disk does not take is counted and dropped.
+ * A log that each coordinator writes to its own disk, and that is read as the union over the coordinators. One
+ * thread writes in the background. After a failed write it accepts nothing more, and the node must restart.
  */
 public final class RecordLog implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RecordLog.class);
-    private static final int MAX_QUEUED_COUNT = 50_000;
+    private static final int MAX_QUEUED_WEIGHT = 50_000;
+    private static final int MAX_BATCH_WEIGHT = 2000;
     private static final int MAX_SMALL_LIMIT = 100;
     private static final long WRITE_INTERVAL_MS = 200;
     private static final Duration SEARCH_TIMEOUT = Duration.ofSeconds(30);
@@ -44,7 +51,10 @@ public final class RecordLog implements AutoCloseable {
     /** A peer that takes this much longer than the local search is reported as unreachable. */
     private static final Duration PEER_GRACE_PERIOD = Duration.ofSeconds(2);
 
-    private final BlockingQueue<Object> queue = new LinkedBlockingQueue<>(MAX_QUEUED_COUNT);
+    private final Queue<QueuedRecord> queue = new ConcurrentLinkedQueue<>();
+    private final Semaphore queueCapacity = new Semaphore(MAX_QUEUED_WEIGHT);
+    private final AtomicBoolean isWriteScheduled = new AtomicBoolean();
+    private final AtomicReference<HistoryRepair.@Nullable Period> droppedPeriod = new AtomicReference<>();
     private final Semaphore searchPermits = new Semaphore(2, true);
     /** A large search holds the records of every coordinator. */
     private final Semaphore mergePermits = new Semaphore(1, true);
@@ -55,6 +65,9 @@ public final class RecordLog implements AutoCloseable {
     private final boolean isDurable;
     private final CoordinatorPeers peers;
     private final RpcMethod<RecordFilter, Page> searchMethod;
+    private volatile @Nullable String writeFailure;
+
+    private record QueuedRecord(Object value, int weight, CompletableFuture<Boolean> written) {}
 
     /** Records, newest first, and the coordinators whose records may be missing. */
     public record Page(List<JsonNode> records, List<String> unreachableCoordinators) {}
@@ -74,28 +87,57 @@ public final class RecordLog implements AutoCloseable {
         peers.getHandlers().register(searchMethod, (filter, _) -> new Page(findLocalRecords(filter), List.of()));
     }
 
-    /** Queues a Java record with a component timeMs. It does not block. */
-    void addRecord(Object record) {
-        if (!queue.offer(record)) {
+    /**
+     * Queues a record whose time_ms is timeMs, and does not block. {@code weight} is its size in units of 8 KiB, rounded
+     * up. The result completes after the write, which a durable log synchronizes.
+     */
+    @CanIgnoreReturnValue
+    CompletableFuture<Boolean> addRecord(Object record, long timeMs, int weight) {
+        if (!queueCapacity.tryAcquire(weight)) {
             countDropped(1);
+            droppedPeriod.updateAndGet(new HistoryRepair.Period(timeMs, timeMs)::span);
+            return CompletableFuture.failedFuture(new CarpoolException(
+                    ErrorCode.INSUFFICIENT_RESOURCES, "The queue of the " + name + " log is full"));
         }
+        QueuedRecord queued = new QueuedRecord(record, weight, new CompletableFuture<>());
+        queue.add(queued);
+        if (isDurable && isWriteScheduled.compareAndSet(false, true)) {
+            try {
+                writer.execute(this::writeQueued);
+            } catch (RejectedExecutionException e) {
+                queued.written.completeExceptionally(e);
+            }
+        }
+        return queued.written;
     }
 
-    /** Blocks until the records that were added before the call are durable, or have been dropped. */
+    /** Returns and forgets the period of the records that a full queue has refused. */
+    Optional<HistoryRepair.Period> takeDroppedPeriod() {
+        return Optional.ofNullable(droppedPeriod.getAndSet(null));
+    }
+
+    /** Blocks until the queued records are durable. Throws IO_ERROR if a write has failed or the log is closed. */
     void synchronizeFiles() {
         Runnable task = () -> {
             writeQueued();
             try {
                 files.synchronizeFiles();
             } catch (IOException e) {
-                LOG.error("Cannot synchronize the {} log: {}", name, e.toString());
+                recordFailure(e);
             }
         };
         try {
             CompletableFuture.runAsync(task, writer).join();
         } catch (RejectedExecutionException e) {
-            LOG.debug("The {} log is closed", name, e);
+            throw new CarpoolException(ErrorCode.IO_ERROR, "The " + name + " log is closed", e);
         }
+        findWriteFailure().ifPresent(reason -> {
+            throw new CarpoolException(ErrorCode.IO_ERROR, reason);
+        });
+    }
+
+    Optional<String> findWriteFailure() {
+        return Optional.ofNullable(writeFailure);
     }
 
     long getLastWriteMs() {
@@ -168,16 +210,41 @@ public final class RecordLog implements AutoCloseable {
     }
 
     private void writeQueued() {
-        List<Object> records = new ArrayList<>();
+        isWriteScheduled.set(false);
+        for (int remainingCount = queue.size(); remainingCount > 0; ) {
+            List<QueuedRecord> batch = new ArrayList<>();
+            int weight = 0;
+            for (; remainingCount > 0 && weight < MAX_BATCH_WEIGHT; remainingCount--) {
+                batch.add(queue.remove());
+                weight += batch.getLast().weight;
+            }
+            queueCapacity.release(weight);
+            writeBatch(batch);
+        }
+    }
+
+    private void writeBatch(List<QueuedRecord> batch) {
         try {
-            if (queue.drainTo(records) > 0) {
-                files.append(
-                        records.stream().<JsonNode>map(Json.MAPPER::valueToTree).toList(), isDurable);
+            // A later write would hide the missing records from the restart, which repeats those after the last one.
+            if (writeFailure == null) {
+                files.append(Lists.map(batch, queued -> Json.MAPPER.valueToTree(queued.value)), isDurable);
             }
         } catch (IOException e) {
-            LOG.error("Cannot write {} records of the {} log: {}", records.size(), name, e.toString());
-            countDropped(records.size());
+            recordFailure(e);
         }
+        String failure = writeFailure;
+        if (failure == null) {
+            batch.forEach(queued -> queued.written.complete(true));
+        } else {
+            countDropped(batch.size());
+            CarpoolException error = new CarpoolException(ErrorCode.IO_ERROR, failure);
+            batch.forEach(queued -> queued.written.completeExceptionally(error));
+        }
+    }
+
+    private void recordFailure(IOException error) {
+        LOG.error("Cannot write the {} log: {}", name, error.toString());
+        writeFailure = "Cannot write the %s log: %s".formatted(name, error);
     }
 
     private void compressAndExpire() {

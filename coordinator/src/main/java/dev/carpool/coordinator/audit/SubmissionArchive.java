@@ -5,6 +5,7 @@ import dev.carpool.coordinator.log.Outcome;
 import dev.carpool.coordinator.log.QueryRecord;
 import dev.carpool.coordinator.log.Submission;
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.QueryLogSettings;
@@ -15,10 +16,8 @@ import java.util.Optional;
 
 /** Keeps the submissions of succeeded queries on disk, so that lost rows can be computed again. The query log drops them. */
 public final class SubmissionArchive implements AutoCloseable {
-    /** About 128 KiB of text. It bounds the memory of the records that wait for the disk. */
-    private static final int MAX_SLOT_COUNT = 16;
-
     private final RecordLog records;
+    private final HistoryRepair repair;
 
     record Entry(long timeMs, String resultId, Submission submission) {}
 
@@ -30,15 +29,24 @@ public final class SubmissionArchive implements AutoCloseable {
                 false,
                 config,
                 peers);
+        repair = new HistoryRepair(
+                records, MethodId.COPY_SUBMISSIONS, config.dataDirectory().resolve("submissions-gap.json"), peers);
     }
 
-    /** Returns the submission of an outcome, if a reachable coordinator still has it. */
+    /** Returns the submission of an outcome. Throws CANNOT_CONNECT_NOW if only an unreachable coordinator may have it. */
     public Optional<Submission> findSubmission(Outcome.Succeeded outcome) {
         long timeMs = outcome.completedAtMs();
         Map<String, String> fields =
                 Map.of("result_id", outcome.answer().result().resultId());
         try {
-            return records.findRecords(new RecordFilter(timeMs, timeMs, 0, 0, fields, 1)).records().stream()
+            RecordLog.Page page = records.findRecords(new RecordFilter(timeMs, timeMs, 0, 0, fields, 1));
+            if (page.records().isEmpty() && !page.unreachableCoordinators().isEmpty()) {
+                throw new CarpoolException(
+                        ErrorCode.CANNOT_CONNECT_NOW,
+                        "No hub holds the rows, and no reachable coordinator has the query that computes them: unreachable="
+                                + page.unreachableCoordinators());
+            }
+            return page.records().stream()
                     .findFirst()
                     .map(record -> Json.MAPPER.convertValue(record, Entry.class).submission());
         } catch (IOException | InterruptedException e) {
@@ -47,14 +55,23 @@ public final class SubmissionArchive implements AutoCloseable {
     }
 
     void recordSubmission(QueryRecord.Active query, Outcome.Succeeded outcome) {
-        if (query.submission().getSlotCount() <= MAX_SLOT_COUNT) {
-            records.addRecord(
-                    new Entry(outcome.completedAtMs(), outcome.answer().result().resultId(), query.submission()));
-        }
+        records.addRecord(
+                new Entry(outcome.completedAtMs(), outcome.answer().result().resultId(), query.submission()),
+                outcome.completedAtMs(),
+                query.submission().getSlotCount());
+    }
+
+    void synchronizeFiles() {
+        records.synchronizeFiles();
+    }
+
+    HistoryRepair getRepair() {
+        return repair;
     }
 
     @Override
     public void close() {
+        repair.close();
         records.close();
     }
 }

@@ -16,6 +16,10 @@ import java.util.stream.Stream;
  * @param lossEffects what the loss would cause; empty if the cluster would survive it
  */
 public record ZoneStatus(String name, boolean survivesLoss, List<String> lossEffects) {
+    public static ZoneStatus fromEffects(String name, List<String> lossEffects) {
+        return new ZoneStatus(name, lossEffects.isEmpty(), lossEffects);
+    }
+
     public static List<ZoneStatus> describeZones(ClusterStatus status, Collection<String> unreachableCoordinators) {
         List<NodeAddress> coordinators = status.topology().coordinators();
         List<HubStatus> hubs = status.describeHubs();
@@ -54,6 +58,6 @@ public record ZoneStatus(String name, boolean survivesLoss, List<String> lossEff
         } else if (lostShardCount > 0) {
             effects.add("%d of %d shards would have no replica".formatted(lostShardCount, shards.size()));
         }
-        return new ZoneStatus(zone, effects.isEmpty(), effects);
+        return fromEffects(zone, effects);
     }
 }

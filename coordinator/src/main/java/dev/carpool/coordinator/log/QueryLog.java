@@ -47,6 +47,7 @@ public final class QueryLog implements AutoCloseable {
 
     private static final Duration MIN_APPEND_TIMEOUT = Duration.ofSeconds(8);
     private static final int ELECTION_TIMEOUTS_PER_APPEND = 13;
+    private static final Duration MIN_LEASE_DURATION = Duration.ofSeconds(30);
     private static final Logger LOG = LoggerFactory.getLogger(QueryLog.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
@@ -65,12 +66,14 @@ public final class QueryLog implements AutoCloseable {
     private final LiveTopology topology;
     private final String nodeName;
     private final OutcomeListener outcomeListener;
+    private final CommitMark recordedMark;
     private final ProgressMarker marker;
     private final RestoreDetector restoreDetector;
     private final LogClock clock;
     private final RaftNode raft;
     private final CommandBatcher batcher;
     private final CommandBatcher readBatcher;
+    private final ReplicaLease lease;
     private final Thread recoveryThread =
             Thread.ofPlatform().daemon().name("query-log-monitor").unstarted(this::runMonitor);
     private volatile @Nullable String waitReason = "Reading the query log";
@@ -110,8 +113,16 @@ public final class QueryLog implements AutoCloseable {
         /** Runs on the thread that applies entries, and must not block. */
         void recordOutcome(QueryRecord.Active query, Outcome outcome);
 
-        /** Makes the recorded outcomes durable. After a snapshot, a restart no longer repeats them. */
+        /** Makes the recorded outcomes durable. After a snapshot, a restart no longer repeats them, so it throws CarpoolException if it cannot. */
         void synchronizeOutcomes();
+
+        /** Returns the last saved mark. A restart does not repeat the outcomes up to it. */
+        default CommitMark readRecordedMark() {
+            return CommitMark.NONE;
+        }
+
+        /** Makes the recorded outcomes durable, and then saves the mark of the last entry that had been applied. It blocks. */
+        default void saveRecordedMark(CommitMark mark) {}
 
         /** This node skips entries, so that only the other coordinators have recorded their outcomes. */
         default void recordGap() {}
@@ -131,6 +142,7 @@ public final class QueryLog implements AutoCloseable {
                 InstantSource.system(),
                 System::nanoTime,
                 config.settings().get(ClusterStateSettings.QUERY_MAX_CLOCK_SKEW));
+        recordedMark = outcomeListener.readRecordedMark();
         marker = new ProgressMarker(config.bootstrapMarker());
         restoreDetector = new RestoreDetector(config.bootstrapMarker());
         isRestored = restoreDetector.isRestored();
@@ -145,6 +157,11 @@ public final class QueryLog implements AutoCloseable {
         batcher = new CommandBatcher(raft, "query-log-batcher", table::getActiveCount, raft::append);
         readBatcher =
                 new CommandBatcher(raft, "query-log-reader", () -> 0, (leaderName, _) -> raft.readIndex(leaderName));
+        lease = new ReplicaLease(
+                Collections.max(List.of(MIN_LEASE_DURATION, appendTimeout.multipliedBy(2))),
+                System::nanoTime,
+                () -> findLeader().isPresent(),
+                this::startBarrier);
     }
 
     /** Opens the log in the node's data directory and starts catching up with the other coordinators. */
@@ -187,7 +204,16 @@ public final class QueryLog implements AutoCloseable {
      * node that has caught up appends nothing for it.
      */
     public void awaitCommittedEntries() {
-        CarpoolException.joinOrThrow(submitCommand(hasCaughtUp() ? readBatcher : batcher, new Command.Barrier()));
+        CarpoolException.joinOrThrow(startBarrier());
+    }
+
+    /** Throws CANNOT_CONNECT_NOW if this replica may lack a revocation from over {@link #MIN_LEASE_DURATION} ago. It may block. */
+    public void checkLease() {
+        lease.checkValid();
+    }
+
+    private CompletableFuture<?> startBarrier() {
+        return submitCommand(hasCaughtUp() ? readBatcher : batcher, new Command.Barrier());
     }
 
     private CompletableFuture<?> submitCommand(CommandBatcher target, Command command) {
@@ -243,6 +269,11 @@ public final class QueryLog implements AutoCloseable {
     /** Makes a peer the leader, or else steps down. This node starts no election until the others have had theirs. */
     public CompletableFuture<?> transferLeadership(String peerName) {
         return raft.transferLeadership(peerName);
+    }
+
+    /** Returns the term of the last entry that this node has applied. */
+    public long getAppliedTerm() {
+        return getCommitMarks().lastEntry().term();
     }
 
     /** Returns the last entries that this node has applied. */
@@ -387,6 +418,9 @@ public final class QueryLog implements AutoCloseable {
         } catch (IOException e) {
             LOG.warn("Cannot close the query log", e);
         }
+        if (hasCaughtUp()) {
+            outcomeListener.saveRecordedMark(getCommitMarks().lastEntry());
+        }
         restoreDetector.renewStamp();
         // An earlier interrupt could close a file that Ratis is loading.
         recoveryThread.interrupt();
@@ -444,6 +478,7 @@ public final class QueryLog implements AutoCloseable {
             long connectedAtNanos = System.nanoTime();
             while (true) {
                 raft.observeProgress();
+                lease.renewIfDue();
                 connectedAtNanos = raft.isIsolated() ? connectedAtNanos : System.nanoTime();
                 hasIsolationTimedOut =
                         System.nanoTime() - connectedAtNanos > ISOLATION_TIMEOUT.toNanos() * CpuStarvation.getFactor();
@@ -473,6 +508,8 @@ public final class QueryLog implements AutoCloseable {
             Thread.sleep(POLL_INTERVAL);
         }
         marker.startRecording(0);
+        // A node that crashes repeatedly would otherwise record the same outcomes at each start.
+        outcomeListener.saveRecordedMark(getCommitMarks().lastEntry());
         if (isRestored) {
             restoreDetector.confirmState();
         }
@@ -515,6 +552,8 @@ public final class QueryLog implements AutoCloseable {
                 case QueryRecord.Active active -> getOrCreateWatch(active);
                 case QueryRecord.Finished finished -> {
                     Optional.ofNullable(watchesByQueryId.get(query.queryId()))
+                            .filter(_ -> hasCaughtUp()
+                                    || getCommitMarks().lastEntry().compareTo(recordedMark) >= 0)
                             .ifPresent(watch -> outcomeListener.recordOutcome(watch.query(), finished.outcome()));
                     completeWatch(query.queryId());
                 }

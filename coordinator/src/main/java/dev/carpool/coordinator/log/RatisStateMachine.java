@@ -293,7 +293,7 @@ class RatisStateMachine extends BaseStateMachine {
             MD5FileUtil.saveMD5File(file, digest);
             synchronizeSnapshots();
             storage.updateLatestSnapshot(new SingleFileSnapshotInfo(new FileInfo(file.toPath(), digest), position));
-        } catch (IOException e) {
+        } catch (IOException | CarpoolException e) {
             LOG.error("Cannot write the query log snapshot {}", file, e);
         } finally {
             isWritingSnapshot.set(false);

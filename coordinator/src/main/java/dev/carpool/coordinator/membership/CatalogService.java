@@ -38,6 +38,8 @@ public final class CatalogService {
     /** The logged catalog whose listeners have all run. */
     private volatile @Nullable CatalogSnapshot appliedCatalog;
 
+    private volatile @Nullable String writeFailure;
+
     private final QueryLog log;
     private final LiveTopology topology;
     private final HubCaller hubs;
@@ -183,6 +185,11 @@ public final class CatalogService {
         return siteCatalog;
     }
 
+    /** Returns why a logged catalog could not be saved. This node can neither compile nor lead without it. */
+    public Optional<String> findWriteFailure() {
+        return Optional.ofNullable(writeFailure);
+    }
+
     long getNewestVersion() {
         CatalogSnapshot hubCatalog = newestHubCatalog.get();
         return Math.max(catalog.getSnapshot().version(), hubCatalog == null ? 0 : hubCatalog.version());
@@ -213,7 +220,12 @@ public final class CatalogService {
     /** The lock keeps a caller that has read an older version from replacing a newer one. */
     private synchronized Optional<CatalogSnapshot> applyLoggedCatalog() {
         Optional<CatalogSnapshot> logged = log.getTable().findCatalog();
-        logged.ifPresent(catalog::replace);
+        try {
+            logged.ifPresent(catalog::replace);
+        } catch (CarpoolException e) {
+            writeFailure = e.getCode() == ErrorCode.IO_ERROR ? e.getMessage() : writeFailure;
+            throw e;
+        }
         appliedCatalog = logged.orElse(null);
         return logged;
     }

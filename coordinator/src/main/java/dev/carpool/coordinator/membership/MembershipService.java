@@ -13,6 +13,7 @@ import dev.carpool.core.config.Membership;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Shard;
+import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.SiteSettings;
 import dev.carpool.core.config.Topology;
 import dev.carpool.protocol.CommitIndexStore;
@@ -28,6 +29,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +48,7 @@ public final class MembershipService implements AutoCloseable {
     private final QueryLog log;
     private final TopologyPublisher publisher;
     private final ResultCopies resultCopies;
+    private final CopyMonitor copyMonitor;
     private final ShardRebalancer rebalancer;
     private final Predicate<Set<String>> holdsTableFiles;
     private final CatalogService catalog;
@@ -58,7 +61,12 @@ public final class MembershipService implements AutoCloseable {
     private CompletableFuture<?> pendingChange = CompletableFuture.completedFuture(true);
     private CompletableFuture<?> pendingVoterChange = CompletableFuture.completedFuture(true);
 
-    /** {@code holdsTableFiles} tells whether a majority of some coordinators hold each file of the saved tables. It may block. */
+    /**
+     * Starts following the log.
+     *
+     * @param holdsTableFiles tells whether a majority of some coordinators hold each file of the saved tables. It may block.
+     * @param refillReason tells what this coordinator has yet to copy from its peers
+     */
     public MembershipService(
             NodeConfig config,
             LiveTopology topology,
@@ -66,6 +74,7 @@ public final class MembershipService implements AutoCloseable {
             CoordinatorPeers peers,
             HubCaller hubs,
             Predicate<Set<String>> holdsTableFiles,
+            Supplier<Optional<String>> refillReason,
             InstantSource clock) {
         this.config = config;
         this.topology = topology;
@@ -76,6 +85,7 @@ public final class MembershipService implements AutoCloseable {
         catalog = new CatalogService(LiveCatalog.from(config.catalog()), log, topology, hubs);
         hiddenDates = new HiddenDateConverter(log, catalog, config.settings().get(SiteSettings.SITE_HISTORY_RETENTION));
         resultCopies = new ResultCopies(hubs);
+        copyMonitor = new CopyMonitor(config.name(), hubs, peers, refillReason);
         rebalancer = new ShardRebalancer(hubs, System::nanoTime);
         publisher = new TopologyPublisher(hubs, peers);
         PublishTopology.register(peers.getHandlers(), topology, () -> IntRanges.EMPTY, Map::of);
@@ -88,6 +98,11 @@ public final class MembershipService implements AutoCloseable {
 
     public RestoreService getRestoreService() {
         return restores;
+    }
+
+    public ClusterCopies getCopies() {
+        return copyMonitor.getCopies(
+                log.getTable().findMembership().map(Membership::topology).orElseGet(topology::get));
     }
 
     public CommitIndexStore.Request createHubRequest(CommitIndexStore.Marks marks) {
@@ -132,6 +147,13 @@ public final class MembershipService implements AutoCloseable {
                     log.getTable().getResults(),
                     Topology.getNames(current.topology().hubs()),
                     Topology.getNames(requested.hubs()));
+            getCopies()
+                    .checkRetainedData(
+                            Topology.getNames(requested.hubs()),
+                            current.getSites()
+                                    .intersect(requested.getSiteIds())
+                                    .subtract(publisher.getConnectedSites())
+                                    .subtract(IntRanges.of(SiteLink.REFERENCE_SITE_ID)));
             List<NodeAddress> leaving = current.getCoordinatorsOutside(requested);
             log.commit(
                     createChange(current, requested, leaving, current.getSites().intersect(requested.getSiteIds())));
@@ -166,7 +188,10 @@ public final class MembershipService implements AutoCloseable {
 
     private MembershipStatus createStatus(Membership membership) {
         return new MembershipStatus(
-                membership, new TreeSet<>(log.getVoters()), new TreeSet<>(getReachableNodes(membership)));
+                membership,
+                new TreeSet<>(log.getVoters()),
+                new TreeSet<>(getReachableNodes(membership)),
+                getCopies().describeCopyingNodes());
     }
 
     private Set<String> getReachableNodes(Membership membership) {
@@ -217,6 +242,7 @@ public final class MembershipService implements AutoCloseable {
                 current.version(), current.getConnectedTopology(), current.getJoiningSites());
         topology.update(versioned);
         publisher.publish(versioned);
+        copyMonitor.pollNodes(current.topology());
         if (isLeader && pendingVoterChange.isDone()) {
             findNextVoters(current.topology().coordinators(), log.getVoters(), getReachableNodes(current))
                     .ifPresent(voters -> changeVoters(current, voters));
@@ -268,11 +294,12 @@ public final class MembershipService implements AutoCloseable {
                 : rebalancer.balanceIfDue(current);
     }
 
-    /** A voter is removed only once the others hold the saved tables, since its disk is then given up. */
+    /** A voter is removed only once the others hold the saved tables, the history and the audit log, since its disk is then given up. */
     private void changeVoters(Membership current, Set<String> voters) {
         boolean isAddition = voters.containsAll(log.getVoters());
         pendingVoterChange = CompletableFuture.supplyAsync(
-                        () -> isAddition || holdsTableFiles.test(voters), Thread::startVirtualThread)
+                        () -> isAddition || (getCopies().hasCompleteMajority(voters) && holdsTableFiles.test(voters)),
+                        Thread::startVirtualThread)
                 .thenCompose(isSafe -> {
                     if (!isSafe) {
                         return CompletableFuture.completedFuture(false);

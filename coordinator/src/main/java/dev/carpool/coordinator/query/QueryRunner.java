@@ -6,10 +6,14 @@ import dev.carpool.coordinator.schedule.QueryScheduler;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.config.Membership;
 import dev.carpool.protocol.ResultPage;
+import dev.carpool.transport.PeriodicTasks;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +34,8 @@ final class QueryRunner implements AutoCloseable {
     private final RetentionLimit retentionLimit;
     private final ExpirySchedule expiry;
     private final Thread thread;
+    private final ScheduledExecutorService watchdogTimer = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofPlatform().daemon().name("leader-watchdog").factory());
     private volatile @Nullable LeaderTerm leaderTerm;
     private @Nullable CatalogSnapshot termCatalog;
 
@@ -51,6 +57,9 @@ final class QueryRunner implements AutoCloseable {
         this.clock = clock;
         this.expiry = new ExpirySchedule(retention);
         this.thread = Thread.ofPlatform().daemon().name("query-runner").start(this::followLeadership);
+        LeaderWatchdog watchdog = new LeaderWatchdog(log, () -> leaderTerm != null, clock);
+        PeriodicTasks.scheduleTask(
+                watchdogTimer, () -> watchdog.checkProgress(System.nanoTime()), 1, 1, TimeUnit.SECONDS);
     }
 
     /** Returns the scheduler if this node leads. */
@@ -60,6 +69,7 @@ final class QueryRunner implements AutoCloseable {
 
     @Override
     public void close() {
+        watchdogTimer.shutdownNow();
         thread.interrupt();
     }
 

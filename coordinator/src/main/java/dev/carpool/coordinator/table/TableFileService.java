@@ -6,6 +6,7 @@ import dev.carpool.coordinator.log.ViewState;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Lists;
+import dev.carpool.core.Node;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.QueryLogSettings;
 import dev.carpool.core.config.Settings;
@@ -21,14 +22,18 @@ import dev.carpool.transport.rpc.RpcHandlers;
 import dev.carpool.transport.rpc.RpcMethod;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -37,7 +42,9 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,6 +56,8 @@ public final class TableFileService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(TableFileService.class);
     private static final RpcMethod<HoldFiles, MissingFiles> HOLD_FILES =
             new RpcMethod<>(MethodId.HOLD_TABLE_FILES, HoldFiles.class, MissingFiles.class, Priority.CONTROL);
+    private static final RpcMethod<FindFiles, MissingFiles> FIND_MISSING_FILES =
+            new RpcMethod<>(MethodId.FIND_MISSING_TABLE_FILES, FindFiles.class, MissingFiles.class, Priority.DELTA);
     private static final RpcMethod<StoreFile, Empty> STORE_FILE =
             new RpcMethod<>(MethodId.STORE_TABLE_FILE, StoreFile.class, Empty.class, Priority.BULK);
     private static final RpcMethod<ListFiles, HeldFiles> LIST_FILES =
@@ -57,6 +66,10 @@ public final class TableFileService implements AutoCloseable {
     private static final int DISK_BLOCK_BYTES = 4096;
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration STEP_INTERVAL = Duration.ofSeconds(1);
+    private static final int VERIFIED_FILES_PER_CALL = 16;
+
+    /** Every coordinator may have deleted a past file, so an unreachable one that may have it delays a removal only this long. */
+    private static final Duration PAST_FILE_WAIT = Duration.ofMinutes(10);
 
     private final String nodeName;
     private final Settings settings;
@@ -67,12 +80,25 @@ public final class TableFileService implements AutoCloseable {
     private final CountDownLatch closeLatch = new CountDownLatch(1);
     private final Thread thread =
             Thread.ofPlatform().daemon().name("table-files").unstarted(this::runSteps);
-    private volatile int missingCount;
-    private volatile boolean hasFetchedFiles;
-    private boolean hasStartVersion;
-    private Iterator<UUID> unverifiedIds = Collections.emptyIterator();
+    private final Map<String, Long> unreachableSinceNanosByName = new ConcurrentHashMap<>();
 
-    /** See {@link TableFileStore#holdFile}. With a viewVersion of 0, it only asks which files are missing. */
+    /** When each peer last had a file that this node lacked. Only the thread of the steps uses it. */
+    private final Map<String, Long> heldAtNanosByName = new HashMap<>();
+
+    private volatile int missingCount;
+
+    /** The missing files that a reachable peer has; -1 before the first comparison. */
+    private volatile int fetchableCount = -1;
+
+    private volatile @Nullable String fetchFailure;
+    private boolean hasStartVersion;
+    private final Queue<UUID> unverifiedPresentIds = new ArrayDeque<>();
+    private final Queue<UUID> unverifiedPastIds = new ArrayDeque<>();
+
+    /** Asks which files are missing. With verifiesContent, it reads them, and a damaged one counts as missing. */
+    record FindFiles(List<UUID> fileIds, boolean verifiesContent) {}
+
+    /** See {@link TableFileStore#holdFile}. */
     record HoldFiles(List<UUID> fileIds, long viewVersion) {}
 
     record MissingFiles(List<UUID> fileIds) {}
@@ -92,10 +118,11 @@ public final class TableFileService implements AutoCloseable {
         store = new TableFileStore(config.dataDirectory().resolve("tables"), System::nanoTime);
         this.log = log;
         this.peers = peers;
-        hubHandlers.register(ReadTableFile.METHOD, (request, _) -> readLocalFile(request));
+        hubHandlers.register(ReadTableFile.METHOD, (request, _) -> readOrRelayFile(request));
         peers.getHandlers()
                 .register(ReadTableFile.METHOD, (request, _) -> readLocalFile(request))
                 .register(HOLD_FILES, (request, _) -> holdLocalFiles(request))
+                .register(FIND_MISSING_FILES, (request, _) -> findLocalMissingFiles(request))
                 .register(LIST_FILES, (request, _) -> new HeldFiles(store.listHeldFiles(request.minViewVersion())))
                 .register(STORE_FILE, (request, _) -> storeLocalFile(request));
         Metrics.gauge("carpool.tables.files", store, TableFileStore::getFileCount);
@@ -103,13 +130,19 @@ public final class TableFileService implements AutoCloseable {
         thread.start();
     }
 
-    /** Returns a reason from the start until this node has every file, or has tried to fetch each once. */
-    public Optional<String> findUnavailableReason() {
-        return hasFetchedFiles
-                        || getFileIds(log.getTable().getViews().viewsByName().values().stream()).stream()
-                                .allMatch(store::hasFile)
+    /** Returns a reason while this node lacks a present or past file that a reachable peer may have. */
+    public Optional<String> findRefillReason() {
+        int fileCount = fetchableCount < 0
+                ? Lists.filter(List.copyOf(getKeptFileIds(log.getTable().getViews())), id -> !store.hasFile(id))
+                        .size()
+                : fetchableCount;
+        String failure = fetchFailure;
+        return fileCount == 0
                 ? Optional.empty()
-                : Optional.of("This coordinator is fetching the files of the saved tables");
+                : Optional.of(
+                        failure == null
+                                ? "%s the saved tables: file_count=%d".formatted(Node.REFILL_REASON, fileCount)
+                                : "Cannot fetch a file of a saved table: " + failure);
     }
 
     public long getQuotaBytes(String userName) {
@@ -127,7 +160,7 @@ public final class TableFileService implements AutoCloseable {
 
     /**
      * Returns once a majority of the coordinators hold the files for a commit that expects viewVersion. While the membership
-     * changes, that is a majority of the voters and one of the requested coordinators.
+     * changes, that is a majority of the voters and one of the voters that stay. An added coordinator need not run yet.
      */
     public void replicateFiles(List<TableFile> files, long viewVersion) {
         if (files.isEmpty()) {
@@ -139,6 +172,7 @@ public final class TableFileService implements AutoCloseable {
                 .findMembership()
                 .map(membership -> Topology.getNames(membership.topology().coordinators()))
                 .orElse(voters);
+        Set<String> stayingVoters = voters.stream().filter(requested::contains).collect(Collectors.toSet());
         Set<String> holders = ConcurrentHashMap.newKeySet();
         Map<String, String> errorsByName = new ConcurrentSkipListMap<>();
         CompletableFuture<Boolean> hasMajority = new CompletableFuture<>();
@@ -151,7 +185,7 @@ public final class TableFileService implements AutoCloseable {
                                         name, CarpoolException.from(error).getMessage());
                             } else if (holders.add(name)
                                     && isMajority(holders, voters)
-                                    && isMajority(holders, requested)) {
+                                    && isMajority(holders, stayingVoters.isEmpty() ? requested : stayingVoters)) {
                                 hasMajority.complete(true);
                             }
                         }))
@@ -164,28 +198,42 @@ public final class TableFileService implements AutoCloseable {
         }
     }
 
-    /** Returns whether each file of the saved tables is on a majority of {@code coordinatorNames}, unless no coordinator has it. */
+    /**
+     * Returns whether each present and past file of the saved tables is intact on a majority of {@code coordinatorNames},
+     * unless no coordinator has it. An unreachable voter may have any.
+     */
     public boolean hasMajorityOfCopies(Set<String> coordinatorNames) {
-        List<UUID> ids = List.copyOf(getFileIds(log.getTable().getViews().viewsByName().values().stream()));
+        ViewState state = log.getTable().getViews();
+        Set<UUID> presentIds = getFileIds(state.viewsByName().values().stream());
+        List<UUID> ids = List.copyOf(getKeptFileIds(state));
         if (ids.isEmpty()) {
             return true;
         }
-        Map<UUID, Set<String>> holdersById = new HashMap<>();
-        for (String name : Stream.concat(Stream.of(nodeName), peers.getPeerNames().stream())
-                .toList()) {
-            try {
-                Set<UUID> missingIds =
-                        Set.copyOf(holdFiles(name, new HoldFiles(ids, 0)).fileIds());
-                ids.stream()
-                        .filter(id -> !missingIds.contains(id))
-                        .forEach(id -> holdersById
-                                .computeIfAbsent(id, _ -> new HashSet<>())
-                                .add(name));
-            } catch (CarpoolException e) {
-                LOG.debug("Cannot list the table files of {}: {}", name, e.getMessage());
+        Set<String> names = new HashSet<>(coordinatorNames);
+        names.addAll(log.getVoters());
+        Map<String, Set<UUID>> idsByName = findHeldFiles(names, new FindFiles(ids, false), CALL_TIMEOUT);
+        names.removeAll(idsByName.keySet());
+        boolean waitsForPastFiles = names.stream()
+                .map(unreachableSinceNanosByName::get)
+                .anyMatch(nanos -> nanos == null || System.nanoTime() - nanos < PAST_FILE_WAIT.toNanos());
+        List<UUID> heldIds = new ArrayList<>();
+        for (UUID id : ids) {
+            Set<String> holders = getHolders(idsByName, id);
+            if (isMajority(holders, coordinatorNames)) {
+                heldIds.add(id);
+            } else if (!holders.isEmpty() || (presentIds.contains(id) ? !names.isEmpty() : waitsForPastFiles)) {
+                return false;
             }
         }
-        return holdersById.values().stream().allMatch(holders -> isMajority(holders, coordinatorNames));
+        Set<String> verifiedNames =
+                coordinatorNames.stream().filter(idsByName::containsKey).collect(Collectors.toSet());
+        return heldIds.stream()
+                .gather(Gatherers.windowFixed(VERIFIED_FILES_PER_CALL))
+                .allMatch(batch -> {
+                    Map<String, Set<UUID>> intactIds =
+                            findHeldFiles(verifiedNames, new FindFiles(batch, true), CALL_TIMEOUT);
+                    return batch.stream().allMatch(id -> isMajority(getHolders(intactIds, id), coordinatorNames));
+                });
     }
 
     /** Writes a file that only this node has. The staged files of a user are limited to twice its quota, which allows rewriting them. */
@@ -222,10 +270,13 @@ public final class TableFileService implements AutoCloseable {
     /**
      * Fetches each missing file that the closed query log may name, so that a copy of this node is a complete backup. The
      * log can have commits that this node has not applied. Their files are among those that the other nodes hold.
+     *
+     * @return the error, if a file is still missing
      */
-    public void fetchLoggedFiles() {
+    public Optional<String> fetchLoggedFiles() {
         ViewState state = log.getTable().getViews();
-        Set<UUID> ids = getFileIds(state.viewsByName().values().stream());
+        Set<UUID> presentIds = getFileIds(state.viewsByName().values().stream());
+        Set<UUID> ids = getKeptFileIds(state);
         Map<String, CompletableFuture<HeldFiles>> repliesByName = peers.getPeerNames().stream()
                 .collect(Collectors.toMap(
                         name -> name,
@@ -239,16 +290,36 @@ public final class TableFileService implements AutoCloseable {
                 LOG.debug("Cannot list the table files of {}: {}", name, e.getMessage());
             }
         });
+        ids.removeIf(store::hasFile);
+        Map<String, Set<UUID>> idsByName =
+                findHeldFiles(reachableNames, new FindFiles(List.copyOf(ids), false), LIST_TIMEOUT);
+        // Every coordinator may have deleted a file that no present table has.
+        ids.removeIf(id -> !presentIds.contains(id) && getHolders(idsByName, id).isEmpty());
+        String failure = null;
         for (UUID id : ids) {
             try {
-                if (!store.hasFile(id)) {
-                    List<byte[]> chunks = readRemoteFile(new ReadTableFile(id, List.of()), reachableNames);
-                    storeLocalFile(new StoreFile(id, chunks, state.version()));
-                }
+                fetchFile(id, getHolders(idsByName, id), state.version());
             } catch (CarpoolException e) {
-                LOG.warn("This node stops without a table file, which its backup will lack: {}", e.getMessage());
+                failure = "This node stops without a table file, which its backup will lack: " + e.getMessage();
             }
         }
+        return Optional.ofNullable(failure);
+    }
+
+    /** Asks one holder at a time, since hedged requests would multiply the bytes on a slow link. */
+    private void fetchFile(UUID id, Set<String> holderNames, long viewVersion) {
+        ReadTableFile request = new ReadTableFile(id, List.of());
+        List<String> names = new ArrayList<>(holderNames);
+        Collections.shuffle(names);
+        List<byte[]> chunks = List.of();
+        while (chunks.isEmpty() && names.size() > 1) {
+            try {
+                chunks = readRemoteFile(request, List.of(names.removeLast()));
+            } catch (CarpoolException e) {
+                LOG.debug("Cannot read a table file; trying the next coordinator: {}", e.getMessage());
+            }
+        }
+        storeLocalFile(new StoreFile(id, chunks.isEmpty() ? readRemoteFile(request, names) : chunks, viewVersion));
     }
 
     private void copyFiles(String name, HoldFiles request) {
@@ -267,9 +338,42 @@ public final class TableFileService implements AutoCloseable {
     }
 
     private MissingFiles holdLocalFiles(HoldFiles request) {
+        return new MissingFiles(Lists.filter(request.fileIds(), id -> !store.holdFile(id, request.viewVersion())));
+    }
+
+    private MissingFiles findLocalMissingFiles(FindFiles request) {
         return new MissingFiles(Lists.filter(
                 request.fileIds(),
-                id -> !(request.viewVersion() == 0 ? store.hasFile(id) : store.holdFile(id, request.viewVersion()))));
+                id -> request.verifiesContent() ? store.findChunks(id).isEmpty() : !store.hasFile(id)));
+    }
+
+    /** Returns, by the name of each coordinator that replies, which of the files it has. */
+    private Map<String, Set<UUID>> findHeldFiles(Collection<String> names, FindFiles request, Duration timeout) {
+        Map<String, CompletableFuture<MissingFiles>> repliesByName = new HashMap<>();
+        names.forEach(name -> repliesByName.put(
+                name,
+                name.equals(nodeName)
+                        ? CompletableFuture.completedFuture(findLocalMissingFiles(request))
+                        : peers.call(name, FIND_MISSING_FILES, request, timeout)));
+        Map<String, Set<UUID>> idsByName = new HashMap<>();
+        repliesByName.forEach((name, reply) -> {
+            try {
+                Set<UUID> ids = new HashSet<>(request.fileIds());
+                CarpoolException.joinOrThrow(reply).fileIds().forEach(ids::remove);
+                idsByName.put(name, ids);
+                unreachableSinceNanosByName.remove(name);
+            } catch (CarpoolException e) {
+                LOG.debug("Cannot list the table files of {}: {}", name, e.getMessage());
+                unreachableSinceNanosByName.putIfAbsent(name, System.nanoTime());
+            }
+        });
+        return idsByName;
+    }
+
+    private static Set<String> getHolders(Map<String, Set<UUID>> idsByName, UUID id) {
+        return idsByName.keySet().stream()
+                .filter(name -> idsByName.getOrDefault(name, Set.of()).contains(id))
+                .collect(Collectors.toSet());
     }
 
     private Empty storeLocalFile(StoreFile request) {
@@ -286,6 +390,16 @@ public final class TableFileService implements AutoCloseable {
                 .map(chunks ->
                         request.columnIndexes().isEmpty() ? chunks : Lists.map(request.columnIndexes(), chunks::get))
                 .orElse(List.of()));
+    }
+
+    /** Only a session's coordinator has its temporary files, and a partition may separate it from the hub. */
+    private ReadTableFile.Reply readOrRelayFile(ReadTableFile request) {
+        try {
+            return new ReadTableFile.Reply(readChunks(request.fileId(), request.columnIndexes()));
+        } catch (CarpoolException e) {
+            LOG.debug("Cannot read a table file for a hub: {}", e.getMessage());
+            return new ReadTableFile.Reply(List.of());
+        }
     }
 
     private List<byte[]> readRemoteFile(ReadTableFile request) {
@@ -323,21 +437,25 @@ public final class TableFileService implements AutoCloseable {
         }
         hasStartVersion = true;
         ViewState state = log.getTable().getViews();
-        Set<UUID> savedIds = getFileIds(state.viewsByName().values().stream());
-        verifyNextFile(savedIds);
-        fetchMissingFiles(savedIds, state.version());
-        if (!hasFetchedFiles) {
-            hasFetchedFiles = true;
-            // Every coordinator may have deleted such a file, so it is tried only once.
-            fetchMissingFiles(selectPastFileIds(state), state.version());
-        }
+        Set<UUID> presentIds = getFileIds(state.viewsByName().values().stream());
+        Set<UUID> savedIds = selectPastFileIds(state);
+        verifyNextFile(unverifiedPresentIds, presentIds);
+        verifyNextFile(unverifiedPastIds, savedIds);
+        savedIds.addAll(presentIds);
+        fetchMissingFiles(savedIds, presentIds, state.version());
         if (store.getFileCount() > 0) {
             Set<UUID> usedIds = getFileIds(log.getTable().getActiveQueriesAfter(0).stream()
                     .flatMap(query -> query.submission().context().namespace().views().values().stream()));
             usedIds.addAll(savedIds);
-            usedIds.addAll(selectPastFileIds(state));
             store.deleteUnusedFiles(usedIds, state.version(), settings.get(QueryLogSettings.TABLES_FILE_RETENTION));
         }
+    }
+
+    /** Returns the files of the saved tables and of their past versions. */
+    private Set<UUID> getKeptFileIds(ViewState state) {
+        Set<UUID> ids = getFileIds(state.viewsByName().values().stream());
+        ids.addAll(selectPastFileIds(state));
+        return ids;
     }
 
     private Set<UUID> selectPastFileIds(ViewState state) {
@@ -345,36 +463,59 @@ public final class TableFileService implements AutoCloseable {
                 - TimeUnit.MICROSECONDS.convert(settings.get(SiteSettings.SITE_HISTORY_RETENTION));
         return state.selectPastFiles(minVersion, this::getQuotaBytes).stream()
                 .map(TableFile::id)
-                .collect(Collectors.toSet());
+                .collect(Collectors.toCollection(HashSet::new));
     }
 
     /** Reads one file, so that a damaged copy is replaced even if no query reads it. */
-    private void verifyNextFile(Set<UUID> savedIds) {
-        if (!unverifiedIds.hasNext()) {
-            unverifiedIds = savedIds.iterator();
+    private void verifyNextFile(Queue<UUID> unverifiedIds, Set<UUID> allIds) {
+        if (unverifiedIds.isEmpty()) {
+            unverifiedIds.addAll(allIds);
         }
-        if (unverifiedIds.hasNext()) {
-            var _ = store.findChunks(unverifiedIds.next());
+        if (!unverifiedIds.isEmpty()) {
+            var _ = store.findChunks(unverifiedIds.remove());
         }
     }
 
-    private void fetchMissingFiles(Set<UUID> savedIds, long viewVersion) {
-        List<UUID> missingIds =
-                savedIds.stream().filter(id -> !store.hasFile(id)).toList();
-        int previousCount = missingCount;
-        missingCount = missingIds.size();
-        int remainingCount = missingIds.size();
+    /** Fetches the files that a reachable peer has, the present ones first. */
+    private void fetchMissingFiles(Set<UUID> savedIds, Set<UUID> presentIds, long viewVersion) {
+        List<UUID> missingIds = savedIds.stream()
+                .filter(id -> !store.hasFile(id))
+                .sorted(Comparator.comparing(id -> !presentIds.contains(id)))
+                .toList();
+        missingCount = Lists.filter(missingIds, presentIds::contains).size();
+        Set<String> peerNames = missingIds.isEmpty() ? Set.of() : peers.getPeerNames();
+        Map<String, Set<UUID>> idsByName = findHeldFiles(peerNames, new FindFiles(missingIds, false), LIST_TIMEOUT);
+        List<String> disconnectedNames = peers.getDisconnectedNames();
+        // The copy itself can congest a link until its connection closes, so a recent holder still counts.
+        long nowNanos = System.nanoTime();
+        idsByName.forEach((name, ids) -> heldAtNanosByName.compute(name, (_, _) -> ids.isEmpty() ? null : nowNanos));
+        heldAtNanosByName.values().removeIf(nanos -> nowNanos - nanos > CALL_TIMEOUT.toNanos());
+        boolean hasEveryReply = peerNames.stream()
+                .allMatch(name -> idsByName.containsKey(name)
+                        || (disconnectedNames.contains(name) && !heldAtNanosByName.containsKey(name)));
+        int remainingCount = hasEveryReply
+                ? Lists.filter(missingIds, id -> !getHolders(idsByName, id).isEmpty())
+                        .size()
+                : missingIds.size();
+        fetchableCount = remainingCount;
+        String failure = null;
         for (Iterator<UUID> ids = missingIds.iterator(); ids.hasNext() && closeLatch.getCount() > 0; ) {
             UUID id = ids.next();
+            Set<String> holders = getHolders(idsByName, id);
             try {
-                storeLocalFile(new StoreFile(id, readRemoteFile(new ReadTableFile(id, List.of())), viewVersion));
-                missingCount = --remainingCount;
-            } catch (CarpoolException e) {
-                if (missingIds.size() != previousCount) {
-                    LOG.warn("Cannot fetch a table file; retrying: {}", e.getMessage());
+                if (!holders.isEmpty()) {
+                    fetchFile(id, holders, viewVersion);
+                    fetchableCount = --remainingCount;
                 }
+            } catch (CarpoolException e) {
+                failure = e.getMessage();
             }
         }
+        heldAtNanosByName.replaceAll((name, nanos) -> idsByName.containsKey(name) ? System.nanoTime() : nanos);
+        if (failure != null && fetchFailure == null) {
+            LOG.warn("Cannot fetch a table file; retrying: {}", failure);
+        }
+        fetchFailure = failure;
     }
 
     private static long getStagedBytes(TableFile file) {

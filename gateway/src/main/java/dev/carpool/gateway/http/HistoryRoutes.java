@@ -82,7 +82,8 @@ public final class HistoryRoutes {
         if (status == 401 || status == 403) {
             services.audit().recordRefusal(actor, status == 401 ? "authentication_failed" : "request_refused", target);
         } else if (access == Access.OPERATOR && !target.startsWith("GET ")) {
-            services.audit().recordEvent(actor, "operator_request", target + ": status " + status);
+            // This runs on an event loop, so it must not wait for the disk.
+            var _ = services.audit().queueEvent(actor, "operator_request", target + ": status " + status);
         }
     }
 

@@ -4,7 +4,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.carpool.coordinator.CoordinatorNode;
 import dev.carpool.coordinator.CoordinatorPeers;
+import dev.carpool.coordinator.cluster.ZoneStatus;
 import dev.carpool.coordinator.log.QueryLog;
+import dev.carpool.coordinator.membership.ClusterCopies;
+import dev.carpool.coordinator.membership.MembershipService;
 import dev.carpool.coordinator.query.SchedulerReports;
 import dev.carpool.coordinator.query.SchedulerReports.Topic;
 import dev.carpool.core.CarpoolException;
@@ -36,6 +39,7 @@ public final class StatusRoutes {
     private final ActivityService activity;
     private final SchedulerReports reports;
     private final CoordinatorPeers peers;
+    private final MembershipService membership;
 
     record CoordinatorStatus(String name, boolean reachable) {}
 
@@ -46,6 +50,7 @@ public final class StatusRoutes {
         log = services.log();
         reports = services.queries().getReports();
         peers = services.peers();
+        membership = services.membership();
         this.activity = activity;
         peers.getHandlers()
                 .register(
@@ -89,10 +94,24 @@ public final class StatusRoutes {
         try {
             log.checkNotRestored();
             status.setAll(activity.getClusterStatus(user, user.name()));
+            addCopyEffects(status);
         } catch (CarpoolException e) {
             status.put("unavailable_reason", e.getMessage());
         }
         return status;
+    }
+
+    /** The scheduler knows only of reachable nodes and of shards. */
+    private void addCopyEffects(ObjectNode status) {
+        ClusterCopies copies = membership.getCopies();
+        List<ZoneStatus> zones = status.path("zones")
+                .valueStream()
+                .map(zone -> Json.MAPPER.convertValue(zone, ZoneStatus.class))
+                .map(zone -> zone.survivesLoss()
+                        ? ZoneStatus.fromEffects(zone.name(), copies.describeLoss(zone.name()))
+                        : zone)
+                .toList();
+        status.putPOJO("zones", zones);
     }
 
     private List<CoordinatorStatus> describeCoordinators() {

@@ -3,6 +3,7 @@ package dev.carpool.gateway.postgres;
 import dev.carpool.coordinator.CoordinatorNode;
 import dev.carpool.coordinator.access.LoginService;
 import dev.carpool.coordinator.audit.AuditLog;
+import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.query.QueryService;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
@@ -53,6 +54,7 @@ public final class PostgresServer implements AutoCloseable {
     private final AuditLog audit;
     private final Supplier<SslContext> tls;
     private final long maxConnectionCount;
+    private final QueryLog log;
     private final ServerSocket listener;
 
     private PostgresServer(CoordinatorNode.Services services, CatalogDatabase catalog, ActivityService activity)
@@ -66,6 +68,7 @@ public final class PostgresServer implements AutoCloseable {
         logins = new OpenLogins(users);
         loginService = services.logins();
         audit = services.audit();
+        log = services.log();
         tls = TlsContexts.createServerContext(config.tls());
         maxConnectionCount = config.settings().get(QuerySettings.POSTGRES_MAX_CONNECTIONS);
         listener = new ServerSocket();
@@ -197,6 +200,7 @@ public final class PostgresServer implements AutoCloseable {
         }
         AuditLog.Actor actor = new AuditLog.Actor(
                 parameters.userName(), socket.getInetAddress().getHostAddress());
+        log.checkLease();
         Login login;
         try {
             login = Login.authenticate(stream, users, loginService, parameters.userName());

@@ -8,8 +8,11 @@ import dev.carpool.core.Lists;
 import dev.carpool.core.query.RelationName;
 import dev.carpool.core.query.TableFile;
 import dev.carpool.core.query.View;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 
 /** Records the statements of one client that the query history does not have. */
 public record StatementAudit(AuditLog log, AuditLog.Actor actor) {
@@ -25,32 +28,36 @@ public record StatementAudit(AuditLog log, AuditLog.Actor actor) {
 
     /** Records each committed change of a relation that is not temporary, and each one that CASCADE has dropped. */
     public void recordViewChanges(List<ViewChange> changes, List<String> dependentNames) {
-        changes.stream().filter(change -> !change.isTemporary()).forEach(this::recordViewChange);
+        List<CompletableFuture<?>> events = new ArrayList<>();
+        BiConsumer<String, String> recorder = (action, detail) -> events.add(log.queueEvent(actor, action, detail));
+        changes.stream().filter(change -> !change.isTemporary()).forEach(change -> recordViewChange(change, recorder));
         dependentNames.stream()
                 .filter(name -> !name.startsWith(RelationName.toKey(RelationName.TEMPORARY_SCHEMA, "")))
-                .forEach(name -> recordEvent("view_dropped", name));
+                .forEach(name -> recorder.accept("view_dropped", name));
+        AuditLog.awaitEvents(events);
     }
 
-    private void recordViewChange(ViewChange change) {
+    private static void recordViewChange(ViewChange change, BiConsumer<String, String> recorder) {
         switch (change) {
             case ViewChange.Create(View view, boolean _) ->
-                recordEvent(view.getKindName() + "_created", view.name() + (view.isTable() ? "" : " AS " + view.sql()));
+                recorder.accept(
+                        view.getKindName() + "_created", view.name() + (view.isTable() ? "" : " AS " + view.sql()));
             case ViewChange.Drop drop ->
-                recordEvent(
+                recorder.accept(
                         drop.views().getFirst().getKindName() + "_dropped",
                         formatDrop(Lists.map(drop.views(), View::name), drop.allowsMissing(), drop.isCascade()));
             case ViewChange.Rename(View view, String schemaName, String localName) ->
-                recordEvent(
+                recorder.accept(
                         view.getKindName() + "_changed",
                         view.name() + " RENAME TO " + RelationName.toKey(schemaName, localName));
             case ViewChange.RenameColumn(View view, String oldName, String newName) ->
-                recordEvent(view.getKindName() + "_changed", view.name() + " RENAME " + oldName + " TO " + newName);
+                recorder.accept(view.getKindName() + "_changed", view.name() + " RENAME " + oldName + " TO " + newName);
             case ViewChange.Comment comment ->
-                recordEvent(
+                recorder.accept(
                         comment.view().getKindName() + "_changed",
                         comment.view().name() + " COMMENT");
             case ViewChange.ChangeRows rows ->
-                recordEvent(
+                recorder.accept(
                         "table_written",
                         "%s%s: %+d rows"
                                 .formatted(
@@ -58,23 +65,19 @@ public record StatementAudit(AuditLog log, AuditLog.Actor actor) {
                                         rows.isTruncation() ? " TRUNCATE" : "",
                                         TableFile.countRows(rows.addedFiles())
                                                 - TableFile.countRows(rows.removedFiles())));
-            case ViewChange.ChangeAccess access -> recordEvent("access_changed", access.description());
+            case ViewChange.ChangeAccess access -> recorder.accept("access_changed", access.description());
             case ViewChange.SetRole _, ViewChange.Discard _ -> {}
             case ViewChange.CreateSchema create ->
-                recordEvent(
+                recorder.accept(
                         "schema_created",
                         (create.allowsExisting() ? "IF NOT EXISTS " : "")
                                 + create.schema().name());
             case ViewChange.DropSchemas drop ->
-                recordEvent("schema_dropped", formatDrop(drop.names(), drop.allowsMissing(), drop.isCascade()));
+                recorder.accept("schema_dropped", formatDrop(drop.names(), drop.allowsMissing(), drop.isCascade()));
             case ViewChange.RenameSchema(String oldName, String newName) ->
-                recordEvent("schema_altered", oldName + " RENAME TO " + newName);
-            case ViewChange.CommentSchema comment -> recordEvent("schema_altered", comment.name() + " COMMENT");
+                recorder.accept("schema_altered", oldName + " RENAME TO " + newName);
+            case ViewChange.CommentSchema comment -> recorder.accept("schema_altered", comment.name() + " COMMENT");
         }
-    }
-
-    private void recordEvent(String event, String detail) {
-        log.recordEvent(actor, event, detail);
     }
 
     private static String formatDrop(List<String> names, boolean allowsMissing, boolean isCascade) {

@@ -139,6 +139,10 @@ public final class HubExecutor implements AutoCloseable {
         handlers.addListener(tableFiles);
     }
 
+    public ResultService getResults() {
+        return results;
+    }
+
     public Optional<String> findDiskStall() {
         return results.findDiskStall();
     }

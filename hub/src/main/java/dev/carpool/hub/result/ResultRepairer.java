@@ -1,8 +1,11 @@
 package dev.carpool.hub.result;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.config.NodeAddress;
+import dev.carpool.core.config.Topology;
 import dev.carpool.protocol.HubCaller;
+import dev.carpool.protocol.HubCopies;
 import dev.carpool.protocol.HubMethods;
 import dev.carpool.protocol.MissingPages;
 import dev.carpool.protocol.PageKeys;
@@ -16,20 +19,23 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Restores the second copy of result pages. It refills a hub that restarts without them, and copies them to a third
- * hub, preferably in another zone, if that one stays unreachable. After its own restart, it first asks the other hubs which of its pages they hold.
+ * hub if that one stays unreachable, was removed, or is in the same zone. After its own restart, it first asks the other hubs which of its pages they hold.
  */
 public final class ResultRepairer {
     public static final Duration PASS_INTERVAL = Duration.ofSeconds(5);
@@ -51,7 +57,10 @@ public final class ResultRepairer {
     private final InstantSource clock;
 
     /** The pages from before this hub started, until a hub with their other copy is found. */
-    private final Set<ResultPage.Key> unlocatedKeys;
+    private final Set<ResultPage.Key> unlocatedKeys = ConcurrentHashMap.newKeySet();
+
+    /** The pages that were {@linkplain #isOld old} at their arrival or at this hub's start. They get no further copy. */
+    private final Set<ResultPage.Key> oldKeys = ConcurrentHashMap.newKeySet();
 
     private final Set<String> searchedHubs = new HashSet<>();
     private int searchPassCount;
@@ -59,7 +68,7 @@ public final class ResultRepairer {
     /** The pages whose other copy each hub holds. Those without one are under this hub's own name. */
     private final Map<String, Set<ResultPage.Key>> keysByHub = new ConcurrentHashMap<>();
 
-    private final Map<String, Long> verifiedEpochs = new HashMap<>();
+    private final Map<String, Long> verifiedEpochs = new ConcurrentHashMap<>();
     private final Map<String, Integer> failedPassCounts = new HashMap<>();
 
     public ResultRepairer(
@@ -69,50 +78,114 @@ public final class ResultRepairer {
             Supplier<List<NodeAddress>> hubAddresses,
             InstantSource clock) {
         this.clock = clock;
-        unlocatedKeys = new HashSet<>(log.getKeys());
-        this.hubName = hubName;
         this.log = log;
+        log.getKeys().forEach(key -> (isOld(key) ? oldKeys : unlocatedKeys).add(key));
+        this.hubName = hubName;
         this.peers = peers;
         this.hubAddresses = hubAddresses;
     }
 
     /** Records the hub with the other copy of a page in the log; this hub itself if there is none. */
     public void recordCopy(ResultPage.Key key, String hub) {
-        keysByHub.computeIfAbsent(hub, _ -> ConcurrentHashMap.newKeySet()).add(key);
+        (isOld(key) ? oldKeys : getKeys(hub)).add(key);
     }
 
     public MissingPages findMissingPages(PageKeys request) {
         return new MissingPages(
-                epoch + log.getDiscardedCount(),
+                getEpoch(),
                 request.keys().stream().filter(key -> !log.hasPage(key)).toList());
     }
 
-    /** Checks each hub that holds copies once, and blocks until the repairs end. One thread calls it. */
+    /** Any thread may call it. */
+    public HubCopies.Results describeCopies() {
+        int unverifiedCount = unlocatedKeys.size();
+        List<HubCopies.PeerPages> peerPages = new ArrayList<>();
+        for (Map.Entry<String, Set<ResultPage.Key>> entry : keysByHub.entrySet()) {
+            Long verifiedEpoch = verifiedEpochs.get(entry.getKey());
+            if (verifiedEpoch == null) {
+                unverifiedCount += entry.getValue().size();
+            } else {
+                peerPages.add(new HubCopies.PeerPages(
+                        entry.getKey(), verifiedEpoch, entry.getValue().size()));
+            }
+        }
+        return new HubCopies.Results(getEpoch(), unverifiedCount, peerPages);
+    }
+
+    /** Checks each other hub once, and blocks until the repairs end. One thread calls it and {@link #refillHub}. */
     public void runPass() {
         log.scrubPages();
-        locateCopies();
+        reviewOldKeys();
+        locateCopies(!unlocatedKeys.isEmpty() && ++searchPassCount > MAX_FAILED_PASS_COUNT);
+        Map<String, String> zonesByHub =
+                hubAddresses.get().stream().collect(Collectors.toMap(NodeAddress::name, NodeAddress::zone));
+        Predicate<String> isInOwnZone = hub -> Objects.equals(zonesByHub.get(hub), zonesByHub.get(hubName));
+        zonesByHub.keySet().forEach(this::getKeys);
         keysByHub.forEach((hub, keys) -> {
             keys.removeIf(this::isExpired);
-            if (keys.isEmpty() || (!hub.equals(hubName) && verifyCopies(hub, keys))) {
+            if (hub.equals(hubName) || !zonesByHub.containsKey(hub)) {
+                moveCopies(hub, _ -> true);
+            } else if (verifyCopies(hub, keys)) {
                 failedPassCounts.remove(hub);
-            } else if (hub.equals(hubName) || failedPassCounts.merge(hub, 1, Integer::sum) > MAX_FAILED_PASS_COUNT) {
-                moveCopies(hub, keys);
+                if (isInOwnZone.test(hub)) {
+                    moveCopies(hub, isInOwnZone.negate());
+                }
+            } else if (failedPassCounts.merge(hub, 1, Integer::sum) > MAX_FAILED_PASS_COUNT) {
+                moveCopies(hub, _ -> true);
             }
         });
+    }
+
+    /** Sends a hub the pages that it has lost, and copies those without any second copy. Returns whether none is left. */
+    public boolean refillHub(String hub) {
+        reviewOldKeys();
+        locateCopies(false);
+        keysByHub.values().forEach(keys -> keys.removeIf(this::isExpired));
+        Set<String> hubs = Topology.getNames(hubAddresses.get());
+        return (verifyCopies(hub, getKeys(hub)) || getKeys(hub).isEmpty())
+                && (unlocatedKeys.isEmpty() || searchedHubs.contains(hub))
+                && keysByHub.keySet().stream()
+                        .filter(other -> other.equals(hubName) || !hubs.contains(other))
+                        .allMatch(other -> moveCopies(other, _ -> true));
+    }
+
+    private long getEpoch() {
+        return epoch + log.getDiscardedCount();
+    }
+
+    @CanIgnoreReturnValue
+    private Set<ResultPage.Key> getKeys(String hub) {
+        return keysByHub.computeIfAbsent(hub, _ -> ConcurrentHashMap.newKeySet());
     }
 
     /**
      * A copy is kept for a whole retention, so without a limit on a result's age, hubs that restart often would pass it
      * back and forth for ever. The limit leaves a second retention for the query's duration and for clock skew.
      */
-    private boolean isExpired(ResultPage.Key key) {
-        return !log.hasPage(key)
-                || clock.instant().getEpochSecond() - key.parseEpochSecond()
-                        > 2 * log.getRetention().toSeconds();
+    private boolean isOld(ResultPage.Key key) {
+        return clock.instant().getEpochSecond() - key.parseEpochSecond()
+                > 2 * log.getRetention().toSeconds();
     }
 
-    /** A page that no reachable hub holds gets a new copy, once every hub has replied or stays unreachable. */
-    private void locateCopies() {
+    private boolean isExpired(ResultPage.Key key) {
+        return !log.hasPage(key);
+    }
+
+    /** Resumes the repair of the pages that were old only by a wrong clock. */
+    private void reviewOldKeys() {
+        oldKeys.removeIf(this::isExpired);
+        List<ResultPage.Key> recentKeys =
+                oldKeys.stream().filter(key -> !isOld(key)).toList();
+        if (!recentKeys.isEmpty()) {
+            unlocatedKeys.addAll(recentKeys);
+            recentKeys.forEach(oldKeys::remove);
+            searchedHubs.clear();
+            searchPassCount = 0;
+        }
+    }
+
+    /** A page that no reachable hub holds gets a new copy, once every hub has replied, or at the last attempt. */
+    private void locateCopies(boolean isLastAttempt) {
         unlocatedKeys.removeIf(this::isExpired);
         if (unlocatedKeys.isEmpty()) {
             return;
@@ -120,7 +193,7 @@ public final class ResultRepairer {
         searchedHubs.add(hubName);
         List<String> hubs = hubAddresses.get().stream().map(NodeAddress::name).toList();
         hubs.stream().filter(hub -> !searchedHubs.contains(hub)).forEach(this::searchHub);
-        if (searchedHubs.containsAll(hubs) || ++searchPassCount > MAX_FAILED_PASS_COUNT) {
+        if (searchedHubs.containsAll(hubs) || isLastAttempt) {
             unlocatedKeys.forEach(key -> recordCopy(key, hubName));
             unlocatedKeys.clear();
         }
@@ -159,21 +232,28 @@ public final class ResultRepairer {
         return true;
     }
 
-    private void moveCopies(String failedHub, Set<ResultPage.Key> keys) {
+    /** Gives the pages whose other copy is on oldHub a copy on a candidate, preferably in another zone. Returns whether all have one. */
+    @CanIgnoreReturnValue
+    private boolean moveCopies(String oldHub, Predicate<String> isCandidate) {
+        Set<ResultPage.Key> keys = getKeys(oldHub);
         List<ResultPage.Key> movedKeys = List.copyOf(keys);
+        if (movedKeys.isEmpty()) {
+            return true;
+        }
         List<NodeAddress> others = new ArrayList<>(hubAddresses.get());
         Collections.shuffle(others);
         List<String> candidates = NodeAddress.sortOtherZonesFirst(others, hubName).stream()
-                .filter(hub -> !hub.equals(failedHub))
+                .filter(hub -> !hub.equals(oldHub) && isCandidate.test(hub))
                 .toList();
         for (String hub : candidates) {
-            if (sendMissingPages(hub, movedKeys)) {
+            if (verifyCopies(hub, getKeys(hub)) && sendMissingPages(hub, movedKeys)) {
                 movedKeys.forEach(key -> recordCopy(key, hub));
                 movedKeys.forEach(keys::remove);
                 LOG.info("Copied result pages: page_count={}, hub={}", movedKeys.size(), hub);
-                return;
+                return true;
             }
         }
+        return false;
     }
 
     private Optional<Long> findEpoch(String hub) {

@@ -285,6 +285,11 @@ public final class HubStore implements AggregateStore, AutoCloseable {
         return (replicator == null ? IntRanges.EMPTY : replicator.getStartingSites()).union(getDeferredSites());
     }
 
+    /** Returns the sites of this hub's shards of which another hub has data that did not fit the disk budget. */
+    public IntRanges getSkippedSites() {
+        return replicator == null ? IntRanges.EMPTY : replicator.getSkippedSites();
+    }
+
     @Override
     public IntRanges getFilledSites() {
         IntRanges heldSites = IntRanges.from(sites.getSites().stream()

@@ -76,6 +76,14 @@ final class ShardReplicator {
                 .reduce(IntRanges.EMPTY, IntRanges::union);
     }
 
+    /** Returns the sites of this hub's shards of which another hub has data that did not fit the disk budget. */
+    IntRanges getSkippedSites() {
+        return followersByPeer.values().stream()
+                .flatMap(List::stream)
+                .map(follower -> follower.copier.getSkippedSites())
+                .reduce(IntRanges.EMPTY, IntRanges::union);
+    }
+
     /** Copies either the permanent or the temporary replicas from one hub. */
     private final class Follower {
         final String peer;

@@ -51,6 +51,7 @@ final class StandbyCopier {
     private long fullListingNanos;
     private volatile IntRanges unfilledSites = IntRanges.ALL;
     private volatile IntRanges copiedSites = IntRanges.EMPTY;
+    private volatile IntRanges skippedSites = IntRanges.EMPTY;
     private long fillBytesPerSecond;
 
     StandbyCopier(StoreClock clock, SiteRegistry sites, DiskBudget diskBudget, Supplier<RpcCaller> peer) {
@@ -71,6 +72,11 @@ final class StandbyCopier {
         return copiedSites;
     }
 
+    /** Returns the sites of which the peer's last manifest has data that did not fit the disk budget. Any thread may call it. */
+    IntRanges getSkippedSites() {
+        return skippedSites;
+    }
+
     void copySites(IntRanges siteIds) {
         copySites(siteIds, Long.MAX_VALUE);
     }
@@ -79,6 +85,7 @@ final class StandbyCopier {
     void copySites(IntRanges siteIds, long bytesPerSecond) {
         fillBytesPerSecond = bytesPerSecond;
         copiedSites = copiedSites.intersect(siteIds);
+        skippedSites = skippedSites.intersect(siteIds);
         manifests.keySet().removeIf(siteId -> !siteIds.contains(siteId));
         listingIds.keySet().retainAll(manifests.keySet());
         if (siteIds.isEmpty()) {
@@ -135,7 +142,9 @@ final class StandbyCopier {
         SiteState state = site.store().getState();
         Map<Long, Segment> segments = state.getSegmentsById();
         long additionalBytes = manifest.countAdditionalBytes(state);
-        if (manifest.isPreferredTo(state) && (additionalBytes <= 0 || diskBudget.hasSpace(additionalBytes))) {
+        boolean isPreferred = manifest.isPreferredTo(state);
+        boolean isSkipped = isPreferred && additionalBytes > 0 && !diskBudget.hasSpace(additionalBytes);
+        if (isPreferred && !isSkipped) {
             List<Long> ids = manifest.getTableSegmentIds();
             copySegments(site, ids, segments);
             // The peer may have replaced a segment meanwhile. An incomplete state is taken only if it is still
@@ -150,14 +159,20 @@ final class StandbyCopier {
                 .filter(revision -> !listed.contains(revision) && !segments.containsKey(revision.getFirst()))
                 .flatMap(List::stream)
                 .toList();
-        if (!ids.isEmpty()
-                && diskBudget.hasSpace(0)
-                && manifest.incarnation() == site.store().getState().incarnation()) {
-            copySegments(site, ids, segments);
-            segments.keySet().retainAll(Set.copyOf(ids));
-            manifest.importAggregates(segments, site.store().getState(), clock.getNanos());
+        if (!ids.isEmpty() && manifest.incarnation() == site.store().getState().incarnation()) {
+            if (diskBudget.hasSpace(0)) {
+                copySegments(site, ids, segments);
+                segments.keySet().retainAll(Set.copyOf(ids));
+                manifest.importAggregates(segments, site.store().getState(), clock.getNanos());
+            } else {
+                isSkipped = true;
+            }
         }
-        listedAggregates.put(manifest.siteId(), Set.copyOf(manifest.aggregates()));
+        IntRanges siteIds = IntRanges.of(manifest.siteId());
+        skippedSites = isSkipped ? skippedSites.union(siteIds) : skippedSites.subtract(siteIds);
+        if (!isSkipped) {
+            listedAggregates.put(manifest.siteId(), Set.copyOf(manifest.aggregates()));
+        }
     }
 
     /** Adds the segments that the peer still has. All pages but the last go to disk at once, which bounds the heap. */

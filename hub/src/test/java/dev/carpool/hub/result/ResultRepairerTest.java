@@ -6,6 +6,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.protocol.HubCaller;
+import dev.carpool.protocol.HubCopies;
 import dev.carpool.protocol.PageKeys;
 import dev.carpool.protocol.ResultPage;
 import dev.carpool.transport.rpc.Empty;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -39,6 +41,7 @@ class ResultRepairerTest {
 
     private final Map<String, Hub> liveHubs = new HashMap<>();
     private final Map<String, Path> directoriesByHub = new HashMap<>();
+    private final Map<String, String> zonesByHub = new TreeMap<>(Map.of("hub-1", "a", "hub-2", "a", "hub-3", "a"));
     private final Semaphore storeCalls = new Semaphore(0);
     private CompletableFuture<Boolean> storeGate = CompletableFuture.completedFuture(true);
     private int startCount;
@@ -127,12 +130,37 @@ class ResultRepairerTest {
 
     @Test
     void oldResultIsNotCopiedAgain() {
-        restartHub("hub-1");
         now = now.plus(Duration.ofHours(3));
+        restartHub("hub-1");
 
         runPasses(2);
 
         assertThat(countCopies()).isEqualTo(1);
+    }
+
+    @Test
+    void clockJumpDoesNotEndTheRepair() {
+        storeSecondCopy();
+        now = now.plus(Duration.ofHours(3));
+        runPasses(1);
+        stopHub("hub-2");
+        startEmptyHub("hub-2");
+
+        runPasses(1);
+
+        assertThat(countCopies()).isEqualTo(2);
+    }
+
+    @Test
+    void repairResumesOnceTheClockOfARestartIsCorrected() {
+        now = now.plus(Duration.ofHours(3));
+        restartHub("hub-1");
+        runPasses(1);
+        now = now.minus(Duration.ofHours(3));
+
+        runPasses(1);
+
+        assertThat(countCopies()).isEqualTo(2);
     }
 
     @Test
@@ -166,6 +194,70 @@ class ResultRepairerTest {
         storeGate.complete(true);
         pass.join();
         assertThat(getHub("hub-2").log().getKeys()).hasSize(20);
+    }
+
+    @Test
+    void emptyHubIsRefillingUntilItHasThePagesOfItsReachablePeers() {
+        storeSecondCopy();
+        stopHub("hub-2");
+        stopHub("hub-3");
+        startEmptyHub("hub-2");
+        ResultRefiller refiller = new ResultRefiller(
+                List.of("hub-1", "hub-3"),
+                new DirectCaller("hub-2"),
+                getHub("hub-2").repairer()::refillHub);
+
+        assertThat(refiller.exchangePages("hub-3")).isTrue();
+        storeGate = CompletableFuture.failedFuture(new CarpoolException(ErrorCode.DISK_FULL, "full"));
+        assertThat(refiller.exchangePages("hub-1")).isFalse();
+        assertThat(refiller.findRefillReason()).isPresent();
+        storeGate = CompletableFuture.completedFuture(true);
+        assertThat(refiller.exchangePages("hub-1")).isTrue();
+
+        assertThat(refiller.findRefillReason()).isEmpty();
+        assertThat(getHub("hub-2").log().hasPage(PAGE.key())).isTrue();
+        long epoch = getHub("hub-2").repairer().describeCopies().epoch();
+        assertThat(getHub("hub-1").repairer().describeCopies().peers())
+                .contains(new HubCopies.PeerPages("hub-2", epoch, 1));
+    }
+
+    @Test
+    void refillIncludesPagesFromBeforeTheSendersRestart() {
+        storeSecondCopy();
+        restartHub("hub-1");
+        stopHub("hub-2");
+        startEmptyHub("hub-2");
+        assertThat(getHub("hub-1").repairer().describeCopies().unverifiedPageCount())
+                .isEqualTo(1);
+
+        assertThat(getHub("hub-1").repairer().refillHub("hub-2")).isTrue();
+
+        assertThat(countCopies()).isEqualTo(2);
+        assertThat(getHub("hub-1").repairer().describeCopies().unverifiedPageCount())
+                .isZero();
+    }
+
+    @Test
+    void replacesTheCopyOfARemovedHubAtOnce() {
+        storeSecondCopy();
+        stopHub("hub-2");
+        zonesByHub.remove("hub-2");
+
+        runPasses(1);
+
+        assertThat(getHub("hub-3").log().hasPage(PAGE.key())).isTrue();
+    }
+
+    @Test
+    void movesACopyToAnotherZoneOnceThatIsReachable() {
+        zonesByHub.put("hub-3", "b");
+        stopHub("hub-3");
+        storeSecondCopy();
+        startEmptyHub("hub-3");
+
+        runPasses(1);
+
+        assertThat(getHub("hub-3").log().hasPage(PAGE.key())).isTrue();
     }
 
     private long countCopies() {
@@ -216,19 +308,29 @@ class ResultRepairerTest {
                         new ResultRepairer(
                                 name,
                                 log,
-                                new DirectCaller(),
-                                () -> HUB_NAMES.stream()
-                                        .map(hub -> new NodeAddress(hub, "", 0, 0, ""))
+                                new DirectCaller(name),
+                                () -> zonesByHub.entrySet().stream()
+                                        .map(hub -> new NodeAddress(hub.getKey(), "", 0, 0, "", hub.getValue()))
                                         .toList(),
                                 () -> now)));
     }
 
     private final class DirectCaller implements HubCaller {
+        private final String callerName;
+
+        DirectCaller(String callerName) {
+            this.callerName = callerName;
+        }
+
         @Override
         public <Q, R> CompletableFuture<R> call(String name, RpcMethod<Q, R> method, Q request, Duration timeout) {
             Hub hub = liveHubs.get(name);
             if (hub == null) {
                 return CompletableFuture.failedFuture(new CarpoolException(ErrorCode.CONNECTION_FAILURE, name));
+            }
+            if (method.equals(ResultRefiller.METHOD)) {
+                return CompletableFuture.completedFuture(method.responseType()
+                        .cast(new ResultRefiller.Reply(hub.repairer().refillHub(callerName))));
             }
             storeCalls.release(request instanceof ResultPage ? 1 : 0);
             CompletableFuture<?> reply = request instanceof PageKeys keys

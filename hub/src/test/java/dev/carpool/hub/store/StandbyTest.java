@@ -237,6 +237,25 @@ class StandbyTest {
         }
     }
 
+    @Test
+    void reportsTheSitesThatDoNotFitTheDisk() {
+        settings = TestingHub.COLUMNS;
+        StoreSettings smallSettings = TestingHub.createSettings(settings.materialization(), 1, Duration.ofSeconds(60));
+        try (TestingHub primary = createHub("primary");
+                TestingHub small = new TestingHub(sources, smallSettings, directory.resolve("small"));
+                TestingHub large = createHub("large")) {
+            readWhileCommitting(primary, 2);
+            StandbyCopier smallCopier = small.createCopier(primary);
+            StandbyCopier largeCopier = large.createCopier(primary);
+
+            smallCopier.copySites(SITES);
+            largeCopier.copySites(SITES);
+
+            assertThat(smallCopier.getSkippedSites()).isEqualTo(SITES);
+            assertThat(largeCopier.getSkippedSites()).isEqualTo(IntRanges.EMPTY);
+        }
+    }
+
     /** Copies once, and again after each step. */
     private void copy(TestingHub from, TestingHub to, Runnable... steps) {
 

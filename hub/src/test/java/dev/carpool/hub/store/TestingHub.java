@@ -136,7 +136,7 @@ final class TestingHub implements AutoCloseable {
         copiers.computeIfAbsent(peer, this::createCopier).copySites(SITES);
     }
 
-    private StandbyCopier createCopier(TestingHub peer) {
+    StandbyCopier createCopier(TestingHub peer) {
         StandbyService service = peer.store.createStandbyService(PAGE_BYTES);
         return store.createCopier(() -> new RpcCaller() {
             @Override

@@ -1,9 +1,11 @@
 package dev.carpool.site.source;
 
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.DurableFiles;
 import dev.carpool.core.config.Revocations;
 import dev.carpool.transport.security.LiveUsers;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -34,6 +36,7 @@ final class CommitAudit {
 
     private Revocations revocations = Revocations.NONE;
     private int appendedCount;
+    private volatile boolean isLinkDurable;
 
     /** Consecutive commits of one token. */
     record CommitRange(String tokenSha256, String user, long firstVersion, long lastVersion, long commitCount) {
@@ -60,7 +63,20 @@ final class CommitAudit {
         updateRevocations(users);
     }
 
-    /** Records a commit without an fsync, which would double its latency. The commit is durable, so this never fails. */
+    /** Makes the recorded commits durable. It holds no lock, so concurrent commits share an fsync. It never fails. */
+    void synchronizeFile() {
+        try (FileChannel channel = FileChannel.open(file)) {
+            channel.force(false);
+            if (!isLinkDurable) {
+                DurableFiles.syncParentDirectory(file);
+                isLinkDurable = true;
+            }
+        } catch (IOException e) {
+            LOGGER.warn("Cannot synchronize {}: {}", file, e.toString());
+        }
+    }
+
+    /** Records a commit, without an fsync. The commit is durable, so this never fails. */
     synchronized void recordCommit(String tokenSha256, String userName, long version) {
         CommitRange range = new CommitRange(tokenSha256, userName, version, version, 1);
         addRange(range);

@@ -217,6 +217,9 @@ public final class EmbeddedSource implements SiteSource {
                         long newVersion = parseAndCommit(body, request.getBody());
                         commitAudit.recordCommit(
                                 request.getTokenSha256(), request.getUser().name(), newVersion);
+                        try (var _ = store.getHealth().getWriteTracker().beginWrite()) {
+                            commitAudit.synchronizeFile();
+                        }
                         return newVersion;
                     });
             Metrics.timer("carpool.site.commit").record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
