@@ -14,10 +14,14 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,7 +40,8 @@ class UpgradeIT {
         "720d456, 1735689611243613",
         "0ee5987, 1735689612361365",
         "9749675, 1735689620528485",
-        "77df4f52, 1735689612451061"
+        "77df4f52, 1735689612451061",
+        "4b4bc3cf, 1735689622945370"
     })
     void opensWholeAndChangesItsSchemaBeforeTheLastSiteIsUpgraded(String release, long submittedMinVersion)
             throws Exception {
@@ -108,7 +113,7 @@ class UpgradeIT {
     }
 
     @ParameterizedTest
-    @CsvSource({"9749675", "77df4f52"})
+    @CsvSource({"9749675", "77df4f52", "4b4bc3cf"})
     void keepsUsersAndViews(String release) throws Exception {
         extractCluster(release);
         try (TestingCluster chain = new TestingCluster(directory);
@@ -147,6 +152,45 @@ class UpgradeIT {
         }
     }
 
+    /** The first archive has a snapshot of the query log, and the second has only its entries. */
+    @ParameterizedTest
+    @CsvSource({"4b4bc3cf", "4b4bc3cf-entries"})
+    void keepsSavedTablesRolesAndQueries(String release) throws Exception {
+        extractCluster(release);
+        try (TestingCluster chain = new TestingCluster(directory)) {
+            ClusterFile nodes = chain.cluster.readClusterFile();
+            ClusterFile.Node coordinator = nodes.getNode("coordinator-1");
+            chain.cluster.startNodes(nodes.nodes());
+
+            // Query 10 was running at the kill. It times out if the sites start over 8 s after the coordinator.
+            JsonNode outcome = chain.send(coordinator, "/v1/queries/10?wait_ms=60000", null);
+            assertThat(outcome.at(outcome.hasNonNull("error") ? "/error/code" : "/rows/0/0")
+                            .asText())
+                    .as(outcome.toString())
+                    .isIn("35.50", "57014", "08006");
+            assertGrantsAreKept(coordinator);
+
+            assertThatIOException()
+                    .isThrownBy(() -> chain.send(
+                            coordinator, "/v1/statements", Map.of("sql", "INSERT INTO finance.budget VALUES (2, 0)")))
+                    .withMessageContaining("23505");
+            chain.send(coordinator, "/v1/statements", Map.of("sql", "INSERT INTO finance.budget VALUES (1, 30)"));
+            String sql = "SELECT sum(amount) FROM finance.margin";
+            assertThat(runQuery(chain, Map.of("sql", sql)).path("rows")).hasToString("[[\"93.00\"]]");
+
+            for (Map.Entry<Integer, String> sum :
+                    Map.of(6, "8.75", 7, "26.50", 9, "17.75").entrySet()) {
+                JsonNode oldAnswer = chain.send(coordinator, "/v1/queries/" + sum.getKey(), null);
+                JsonNode pastAnswer =
+                        runQuery(chain, Map.of("sql", sql, "as_of_version", oldAnswer.get("snapshot_version")));
+                assertThat(List.of(oldAnswer, pastAnswer))
+                        .allSatisfy(answer -> assertThat(answer.at("/rows/0/0").asText())
+                                .as(answer.toString())
+                                .isEqualTo(sum.getValue()));
+            }
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({
         "9749675, site-[12], SELECT sum(amount) FROM sales, 08006",
@@ -172,18 +216,35 @@ class UpgradeIT {
         extractCluster(release);
         try (TestingCluster chain = new TestingCluster(directory)) {
             ClusterFile nodes = chain.cluster.readClusterFile();
-            ClusterFile.Node coordinator = nodes.getNode("coordinator-1");
             chain.cluster.startNodes(NODE_NAMES.stream()
                     .filter(name -> !name.matches(offlineNames))
                     .map(nodes::getNode)
                     .toList());
 
-            String queryId = chain.send(coordinator, "/v1/queries", Map.of("sql", sql, "timeout_ms", 10_000))
-                    .path("query_id")
-                    .asText();
+            return runQuery(chain, Map.of("sql", sql, "timeout_ms", 10_000)).toString();
+        }
+    }
 
-            return chain.send(coordinator, "/v1/queries/" + queryId + "?wait_ms=60000", null)
-                    .toString();
+    private static JsonNode runQuery(TestingCluster chain, Map<String, Object> request) throws Exception {
+        ClusterFile.Node coordinator = chain.cluster.readClusterFile().getNode("coordinator-1");
+        String queryId =
+                chain.send(coordinator, "/v1/queries", request).path("query_id").asText();
+        return chain.send(coordinator, "/v1/queries/" + queryId + "?wait_ms=60000", null);
+    }
+
+    /** Through its role, clerk has two columns of site 2 and a view. Its grants on the other two tables were revoked. */
+    private static void assertGrantsAreKept(ClusterFile.Node coordinator) throws SQLException {
+        URI url = URI.create(Objects.requireNonNull(coordinator.postgresUrl()));
+        try (Connection connection = DriverManager.getConnection(
+                "jdbc:postgresql://%s:%d/carpool".formatted(url.getHost(), url.getPort()), "clerk", "test-password")) {
+            assertThat(TestingCluster.queryLong(connection, "SELECT sum(site_id) FROM sales"))
+                    .isEqualTo(4);
+            assertThat(TestingCluster.queryLong(connection, "SELECT count(*) FROM finance.margin"))
+                    .isEqualTo(2);
+            Map.of("count(note) FROM sales", "42703", "1 FROM products", "42P01", "1 FROM finance.budget", "42P01")
+                    .forEach((selection, code) -> assertThatThrownBy(
+                                    () -> TestingCluster.queryLong(connection, "SELECT " + selection))
+                            .hasFieldOrPropertyWithValue("SQLState", code));
         }
     }
 
@@ -197,12 +258,12 @@ class UpgradeIT {
 
         assertThatThrownBy(() -> users.setUser(createAnalyst("typo"))).hasMessageContaining("has no column typo");
         try (ClusterClient client = new ClusterClient(files.readClusterFile())) {
-            assertThat(client.getUsers().userNames()).contains("clerk").doesNotContain("north");
+            assertThat(client.getUsers().userNames()).contains("cashier").doesNotContain("north");
         }
     }
 
     private static ClusterSpec.Account createAnalyst(String columnName) {
-        return new ClusterSpec.Account("clerk", "analyst", 0, Map.of(), null, Map.of("sales", Set.of(columnName)));
+        return new ClusterSpec.Account("cashier", "analyst", 0, Map.of(), null, Map.of("sales", Set.of(columnName)));
     }
 
     /** Returns the first id of a coordinator that restarts now. Any restart may be a restore, so ids follow the clock. */
@@ -225,6 +286,8 @@ class UpgradeIT {
                                 "tar",
                                 "-xzmf",
                                 archive.toString(),
+                                // A copy of a stamp would mark its node as restored from a backup.
+                                "--exclude=*.stamp",
                                 "-C",
                                 files.resolve("").toString())
                         .start()

@@ -3,6 +3,8 @@
 # Run it under "faketime 2025-01-01", so that its versions lie in the past on every machine.
 # Set WITH_USERS=1 for a release that has users in its log, and views.
 # Set WITH_AGGREGATES=1 for a hub that retains aggregates, and no columns.
+# Set WITH_TABLES=1, together with WITH_USERS, for a release that has saved tables, roles and past versions.
+# Set SNAPSHOT_ENTRIES to change raft.snapshot_entries from 4. With 20000, the query log has no snapshot.
 set -euo pipefail
 carpool=$1 port=$2 output=$(realpath "$3")
 cd "$(mktemp -d)"
@@ -15,10 +17,13 @@ host='"host": "127.0.0.1", "port":'
 cat >topology.json <<JSON
 {"schema": "schema.sql", "reference_tables": ["products"], "coordinators": [{$host $port}], "hubs": [{$host $((port + 4))}],
  "sites": [{"site_id": 0, $host $((port + 6))}, {"site_id": 1, $host $((port + 7))}, {"site_id": 2, $host $((port + 8))}],
- "settings": {"raft.snapshot_entries": "4", "snapshot.interval_ms": "200"}}
+ "settings": {"raft.snapshot_entries": "${SNAPSHOT_ENTRIES:-4}", "snapshot.interval_ms": "200"}}
 JSON
 edit_json() { jq "${@:2}" "$1" >edited.json && mv edited.json "$1"; }
 [[ -z ${WITH_AGGREGATES:-} ]] || edit_json topology.json '.settings["retention.materialization"] = "never"'
+# The past versions and results must not expire as the archive ages.
+[[ -z ${WITH_TABLES:-} ]] ||
+  edit_json topology.json '.settings += {"site.history_retention_s": "1000000000", "query.retention_ms": "1000000000000"}'
 "$carpool" cluster configure --directory . --topology topology.json
 if [[ -n ${WITH_USERS:-} ]]; then
   edit_json topology.json '.users = [{name: "north", role: "analyst"}, {name: "removed", role: "analyst"}]'
@@ -62,9 +67,30 @@ if [[ -n ${WITH_USERS:-} ]]; then
   edit_json topology.json '.schema = "schema.sql"'
   archived+=(users.json)
 fi
+if [[ -n ${WITH_TABLES:-} ]]; then
+  run_sql() { psql "$(jq -r '.nodes[0].postgres_url' cluster.json)" -v ON_ERROR_STOP=1 -c "$1"; }
+  run_sql "CREATE SCHEMA finance;
+    CREATE TABLE finance.budget (site_id integer PRIMARY KEY, amount numeric(10,2) NOT NULL);
+    CREATE VIEW finance.margin AS SELECT site_id, b.amount - s.amount AS amount FROM finance.budget b JOIN sales s USING (site_id)"
+  # Queries 6, 7 and 9 each read another revision. Query 8 is that of the DELETE.
+  for change in "INSERT INTO finance.budget VALUES (1, 10)" "INSERT INTO finance.budget VALUES (2, 20)" \
+    "DELETE FROM finance.budget WHERE site_id = 1"; do
+    run_sql "$change"
+    call 0 "queries/$(call 0 queries -d '{"sql": "SELECT sum(amount) FROM finance.margin"}' | jq -r .query_id)?wait_ms=60000"
+  done
+  run_sql "CREATE ROLE readers SITES (2); CREATE USER clerk PASSWORD 'test-password' IN ROLE readers;
+    GRANT USAGE ON SCHEMA finance TO readers; GRANT SELECT ON finance.budget, finance.margin, products TO readers;
+    GRANT SELECT (site_id, amount) ON sales TO readers"
+  run_sql "REVOKE SELECT ON finance.budget, products FROM readers"
+fi
 # After the kill, these two are only in the commit logs.
 add_sale 1 2
 add_sale 2 2
+if [[ -n ${WITH_TABLES:-} ]]; then
+  # Query 10 waits for the paused sites.
+  jq '.nodes[] | select(.name | startswith("site")).pid' cluster.json | xargs kill -STOP
+  call 0 queries -d "{\"sql\": \"SELECT sum(amount) FROM finance.margin\", \"min_version\": $(date +%s%6N)}"
+fi
 jq '.nodes[].pid' cluster.json | xargs kill -9
 sleep 1
 tar -czf "$output" --owner=0 --group=0 --exclude=tls "${archived[@]}"
