@@ -1,6 +1,6 @@
 # A backfill missed the rows that were updated before it
 
-**Found by:** reading the code, and then reproduced in a test.
+**Found by:** reading the code, and then reproduced in a test, and on a cluster as `updated_rows_hide_added_column_values`.
 
 **Symptom:** The site served a default. The store added the column with another one, and then updated every row. The versions in between kept the site's default.
 

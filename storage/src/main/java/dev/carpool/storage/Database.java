@@ -295,10 +295,15 @@ public final class Database implements AutoCloseable {
      * last resort for a write that cannot be refused.
      */
     public void runWithSpareMemory(Runnable action) {
+        runWithSpareMemory(Long.MAX_VALUE, action);
+    }
+
+    /** Like the other method, with a limit of at most {@code maxMib}. */
+    public void runWithSpareMemory(long maxMib, Runnable action) {
         long totalBytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
         long spareMib = ((totalBytes - Runtime.getRuntime().maxMemory()) >> 20) * 3 / 4;
-        execute("SET memory_limit = '%dMiB'".formatted(Math.max(memoryLimitMib, spareMib)));
+        execute("SET memory_limit = '%dMiB'".formatted(Math.max(memoryLimitMib, Math.min(maxMib, spareMib))));
         try {
             action.run();
         } finally {

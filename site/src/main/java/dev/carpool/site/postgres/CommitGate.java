@@ -47,6 +47,7 @@ final class CommitGate {
 
     private long queuedBytes;
     private long appliedLsn;
+    private long previousAppliedLsn;
 
     /** The gate's access to the database. */
     interface Source {
@@ -54,6 +55,9 @@ final class CommitGate {
 
         /** See {@link PartitionProbe#pollInvalidation}. */
         Optional<PartitionProbe.Invalidation> pollInvalidation() throws SQLException;
+
+        /** Called for each batch of a large transaction, during which nobody reads the stream. */
+        void keepStreamAlive();
 
         /** Called repeatedly while the stream cannot advance. */
         void handleStall(String reason) throws SQLException, IOException;
@@ -100,6 +104,14 @@ final class CommitGate {
         return appliedLsn;
     }
 
+    /**
+     * Returns a position that the slot may confirm once the store is flushed, or 0. It precedes the last commit, which the next
+     * stream must repeat to prove its history.
+     */
+    long getConfirmableLsn() {
+        return previousAppliedLsn;
+    }
+
     boolean isVisible(int xid) {
         return catalog.snapshot().isVisible(xid);
     }
@@ -110,7 +122,7 @@ final class CommitGate {
     }
 
     /** Opens a merge if a partition may have come and gone. It must follow each read of the catalog. */
-    void pollPartitions() throws SQLException, IOException {
+    private void pollPartitions() throws SQLException, IOException {
         Optional<PartitionProbe.Invalidation> invalidation = source.pollInvalidation();
         if (invalidation.isPresent()) {
             // The merge ends in the state that this read shows. Later DDL cannot prolong it, and belongs to the next
@@ -154,7 +166,7 @@ final class CommitGate {
                     .applyReplicated(
                             toReplicatedCommit(boundary),
                             isMerge ? OptionalLong.of(appliedMicros) : OptionalLong.empty(),
-                            batches);
+                            addKeepalives(batches));
             markApplied();
         }
         confirmHeartbeat(boundary.heartbeatNanos);
@@ -211,13 +223,20 @@ final class CommitGate {
                     .applyReplicated(
                             merge.takeCommit(encodePosition()),
                             OptionalLong.of(appliedMicros),
-                            Stream.concat(batches, lastBatches));
+                            addKeepalives(Stream.concat(batches, lastBatches)));
         }
         markApplied();
         heartbeatNanos.ifPresent(heartbeats::receive);
     }
 
+    private Stream<List<Change>> addKeepalives(Stream<List<Change>> batches) {
+        return batches.peek(_ -> source.keepStreamAlive());
+    }
+
     private void markApplied() {
+        if (lastCommit.endLsn() > appliedLsn) {
+            previousAppliedLsn = appliedLsn;
+        }
         appliedLsn = lastCommit.endLsn();
         appliedMicros = lastCommit.commitMicros();
     }

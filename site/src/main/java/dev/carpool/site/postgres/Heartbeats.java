@@ -22,7 +22,7 @@ final class Heartbeats implements SourceBarrier {
     static final String PREFIX = "carpool.heartbeat";
 
     /** Keeps the slot advancing while the tables are idle, and bounds the error of a commit's measured age. */
-    private static final long IDLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+    static final long IDLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private static final long BARRIER_TIMEOUT_SECONDS = 10;
     /** A caller that has waited this long makes the site report a stall, so that a short query timeout has the cause. */

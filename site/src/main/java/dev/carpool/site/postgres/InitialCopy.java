@@ -4,6 +4,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.DurableFiles;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.SqlText;
+import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.version.StagingTable;
 import dev.carpool.storage.version.StoreOptions;
@@ -15,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -53,6 +55,7 @@ final class InitialCopy implements TableLoader {
     /** Replaces the slot and the rows of a fenced store. */
     void run(Connection replicationConnection, Connection monitor, ReplicationSlot slot, SourceTimeline timeline)
             throws SQLException, InterruptedException {
+        slot.checkDatabase(source);
         claimSlot(slot);
         slot.dropIfExists(source);
         progress.accept("creating the replication slot, which waits for open transactions");
@@ -86,9 +89,10 @@ final class InitialCopy implements TableLoader {
 
             return;
         }
-        StagingTable staging = new StagingTable(connection, table.getSchema().columns());
+        List<ColumnSchema> columns = table.getSchema().columns();
+        StagingTable staging = new StagingTable(connection, columns);
         long rowCount = new TableReader(source, options.siteId(), progress)
-                .readRows(sourceTable.get(), "true", staging::append);
+                .readRows(sourceTable.get(), "true", row -> staging.append(table.storeLargeValues(columns, row)));
         progress.accept("sorting the %d rows of %s"
                 .formatted(rowCount, sourceTable.get().getSqlName()));
         table.insertInitialRows(connection, staging.finish());

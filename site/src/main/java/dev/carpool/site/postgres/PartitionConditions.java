@@ -7,7 +7,6 @@ import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.syntax.Lexer;
 import dev.carpool.core.syntax.Token;
 import dev.carpool.core.syntax.TokenCursor;
-import dev.carpool.core.syntax.TypeName;
 import dev.carpool.storage.value.ValueParser;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +19,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Translates partition constraints, as {@code pg_get_partition_constraintdef} writes them, to DuckDB's SQL. */
+/** Translates partition constraints, as {@link PartitionBounds} writes them, to DuckDB's SQL. */
 final class PartitionConditions {
     private static final Pattern RANGE =
             Pattern.compile("\\(\\(([^()]+) IS NOT NULL\\) AND \\(\\1 >= ([^()]+)\\) AND \\(\\1 < ([^()]+)\\)\\)");
@@ -29,7 +28,7 @@ final class PartitionConditions {
 
     /**
      * Returns a condition for the stored rows that satisfy any of the constraints. It is empty if the site cannot
-     * evaluate one as PostgreSQL does: a hash, an expression, a range of text, or a column that the site lacks.
+     * evaluate one as PostgreSQL does: a range of text, or a column that the site lacks.
      */
     static Optional<String> translate(SourceTable table, List<String> constraints) {
         String sql = String.join(" OR ", mergeAdjacentRanges(constraints));
@@ -89,7 +88,7 @@ final class PartitionConditions {
                     && (tokens.peek().is("=")
                             || (tokens.peek().isAnyOf("<", "<=", ">", ">=") && hasSameOrder(table, column)))) {
                 sql.add(tokens.next().text()).add(readLiteral(tokens, column.type()));
-            } else if (column == null || !isPlainText(table, column) || !tokens.accept("::", "text")) {
+            } else {
                 column = table.schema()
                         .findDeclaredColumn(tokens.expectLabel())
                         .filter(found ->
@@ -102,21 +101,8 @@ final class PartitionConditions {
     }
 
     private static String readLiteral(TokenCursor tokens, SqlType type) {
-        Token literal = tokens.next();
-        if (literal.type() != Token.Type.STRING
-                && literal.type() != Token.Type.NUMBER
-                && !literal.isAnyOf("true", "false")) {
-            throw tokens.createSyntaxError();
-        }
-        if (tokens.accept("::")) {
-            while (tokens.peek(1).is(".")) {
-                tokens.next();
-                tokens.next();
-            }
-            TypeName.parse(tokens);
-        }
         return "CAST(%s AS %s)"
-                .formatted(SqlText.quoteLiteral(ValueParser.parse(literal.text(), type)), type.getDuckDbType());
+                .formatted(SqlText.quoteLiteral(ValueParser.parse(tokens.next().text(), type)), type.getDuckDbType());
     }
 
     private static boolean hasSameOrder(SourceTable table, ColumnSchema column) {

@@ -31,7 +31,14 @@ sealed interface PgOutput {
     /** Written by {@code pg_logical_emit_message}. */
     record Message(String prefix, String content) implements PgOutput {}
 
-    /** An origin or a type. */
+    /**
+     * Marks a transaction that a subscription has applied. Its commit has the time at its origin instead of its own.
+     *
+     * @param sendMicros when the server sent it, which is after its commit
+     */
+    record Origin(long sendMicros) implements PgOutput {}
+
+    /** A type. */
     record Other() implements PgOutput {}
 
     /** {@code unchanged} marks the TOAST values that were not sent. Their texts are null, like those of skipped columns. */

@@ -34,7 +34,7 @@ final class PgOutputReader {
         this.catalog = catalog;
     }
 
-    PgOutput readMessage(long lsn, int byteCount) throws IOException {
+    PgOutput readMessage(long lsn, long sendMicros, int byteCount) throws IOException {
         int type = input.receiveChar();
         return switch (type) {
             case 'B' -> {
@@ -61,8 +61,12 @@ final class PgOutputReader {
                 input.skip(Byte.BYTES + Long.BYTES);
                 yield new PgOutput.Message(readName(), readText(MAX_MESSAGE_CONTENT_BYTES));
             }
+            case 'O' -> {
+                input.skip(byteCount - Byte.BYTES);
+                yield new PgOutput.Origin(sendMicros);
+            }
             // PostgreSQL 18 sends Stream Abort after a large rollback, although it has streamed none of its changes.
-            case 'O', 'Y', 'A' -> {
+            case 'Y', 'A' -> {
                 input.skip(byteCount - Byte.BYTES);
                 yield new PgOutput.Other();
             }

@@ -13,6 +13,7 @@ import dev.carpool.core.config.Settings;
 import dev.carpool.site.source.SettingWriter;
 import dev.carpool.site.source.SiteSource;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.version.ReplicatedCommit;
 import dev.carpool.storage.version.StoreOptions;
 import dev.carpool.storage.version.VersionedStore;
 import dev.carpool.transport.http.Access;
@@ -58,6 +59,8 @@ public final class PostgresSource implements SiteSource {
     /** A copy counts as failed once it has lost its connection more often than this. */
     static final int MAX_IMMEDIATE_COPY_RETRIES = 3;
 
+    /** Every second attempt has spare memory, of which queries may have taken a part. */
+    private static final int MAX_MEMORY_ERROR_COUNT = 4;
     /** A value that cannot be converted, a row of more than 1 GB, or a publication that did not exist at the time. */
     private static final Pattern UNDECODABLE_SQL_STATES = Pattern.compile("22...|54000|42704");
 
@@ -77,6 +80,8 @@ public final class PostgresSource implements SiteSource {
     private final Thread thread =
             Thread.ofPlatform().name("postgres-source").daemon().unstarted(this::followSource);
     private volatile @Nullable ReplicationSession session;
+    private Optional<String> memoryErrorPosition = Optional.empty();
+    private int memoryErrorCount;
 
     record CommitVersionResponse(long commitVersion) {}
 
@@ -264,13 +269,26 @@ public final class PostgresSource implements SiteSource {
         return store.getLatestCommitVersion();
     }
 
-    /** Stops with every commit applied and confirmed, since pg_upgrade refuses a slot with unconfirmed changes. */
+    /**
+     * Stops with every commit applied and confirmed, since pg_upgrade refuses a slot with unconfirmed changes. The next stream
+     * then repeats no commit, so a new marker identifies the server's history.
+     */
     @Override
     public void close() {
         try {
             heartbeats.awaitCommits(() -> false, DRAIN_TIMEOUT_SECONDS);
+            TimelineMarker marker;
+            try (Connection connection = address.connect()) {
+                marker = TimelineMarker.write(connection);
+            }
+            heartbeats.awaitCommits(() -> false, DRAIN_TIMEOUT_SECONDS);
+            stopFollowing();
             store.flush();
-        } catch (CarpoolException e) {
+            String position = SourcePosition.replaceMarker(
+                    store.getApplier().getSourcePosition().orElseThrow(), marker);
+            store.getApplier().addReplicated(new ReplicatedCommit(0, 0, position), List.of());
+            store.flush();
+        } catch (CarpoolException | SQLException e) {
             LOGGER.info("Stopping with unconfirmed changes in slot {}: {}", address.getSlotName(), e.getMessage());
             return;
         } finally {
@@ -297,17 +315,21 @@ public final class PostgresSource implements SiteSource {
 
     /** Stops at once. The next start reads the commits that are only in memory from the slot again. */
     void abort() {
+        stopFollowing();
+        store.close();
+        if (state.warnings.contains(SourceState.WAL_WARNING)
+                && store.getApplier().getSourcePosition().isPresent()) {
+            dropUnlimitedSlot();
+        }
+    }
+
+    private void stopFollowing() {
         closed.countDown();
         Optional.ofNullable(session).ifPresent(ReplicationSession::abort);
         try {
             thread.join();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
-        }
-        store.close();
-        if (state.warnings.contains(SourceState.WAL_WARNING)
-                && store.getApplier().getSourcePosition().isPresent()) {
-            dropUnlimitedSlot();
         }
     }
 
@@ -392,7 +414,10 @@ public final class PostgresSource implements SiteSource {
     /** Fences the store if it needs a new copy, and returns the delay before the next session. */
     private Duration handleError(Exception error, Duration sessionDuration) {
         ErrorCode code = CarpoolException.from(error).getCode();
-        if (error instanceof CopyRequiredException || code == ErrorCode.DATA_CORRUPTED || isUndecodable(error)) {
+        if (error instanceof CopyRequiredException
+                || code == ErrorCode.DATA_CORRUPTED
+                || isUndecodable(error)
+                || (code == ErrorCode.OUT_OF_MEMORY && recordMemoryError())) {
             try {
                 store.fence(String.valueOf(error.getMessage()));
             } catch (CarpoolException e) {
@@ -419,6 +444,15 @@ public final class PostgresSource implements SiteSource {
             state.copyError = error.getMessage();
         }
         return MIN_RETRY_DELAY;
+    }
+
+    /** Returns whether the stream has exceeded the memory limit so often at one position that only a copy can pass it. */
+    private boolean recordMemoryError() {
+        Optional<String> position = store.getApplier().getSourcePosition();
+        memoryErrorCount = position.equals(memoryErrorPosition) ? memoryErrorCount + 1 : 1;
+        memoryErrorPosition = position;
+        return memoryErrorCount >= MAX_MEMORY_ERROR_COUNT
+                && !Objects.requireNonNull(session).isCopying();
     }
 
     /** SQLSTATE class 08 is a connection error, and 57P the server's termination of a connection. */

@@ -2,28 +2,33 @@ package dev.carpool.site.postgres;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.site.postgres.RepairPlanner.TableRepair;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.version.Change;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Savepoint;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Replaces parts of tables without a new incarnation. One commit of the store applies, in this order: the stream's
  * transactions that {@code snapshot} shows, the rows read in that snapshot, and the other transactions up to a
- * heartbeat that was written later. No version therefore has a transaction without the DDL that preceded it.
+ * heartbeat that was written later. No version therefore has a transaction without the DDL that preceded it. The heartbeat and
+ * the check of the catalog precede the read of the rows, so DDL during a long read belongs to the next repair.
  *
  * @param snapshotMicros a time after every commit that {@code snapshot} shows, on the source's clock
  */
 record Repair(TransactionSnapshot snapshot, long snapshotMicros, List<TableRepair> tables) {
     /** Below PostgreSQL's deadlock_timeout, so that a deadlock with the store's DDL fails the site's transaction. */
     static final int LOCK_TIMEOUT_MS = 500;
+
+    private static final String LOCK_SQL = "LOCK TABLE %s IN ACCESS SHARE MODE";
 
     /**
      * Plans the repair of the tables that changed since {@code position}. Unless there are none, {@code source} is left
@@ -61,42 +66,78 @@ record Repair(TransactionSnapshot snapshot, long snapshotMicros, List<TableRepai
             }
         }
         source.setAutoCommit(false);
-        // A table that was rewritten after the snapshot looks empty, so the locks come first.
         Database.execute(
-                source,
-                "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SET LOCAL lock_timeout = %d; LOCK TABLE %s IN ACCESS SHARE MODE"
-                        .formatted(
-                                LOCK_TIMEOUT_MS,
-                                changedTables.stream()
-                                        .map(SourceTable::getQualifiedSqlName)
-                                        .collect(Collectors.joining(", "))));
+                source, "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; SET LOCAL lock_timeout = " + LOCK_TIMEOUT_MS);
+        // A table that was rewritten after the snapshot looks empty, so the locks come first.
+        for (SourceTable table : changedTables) {
+            lockAvailableRelations(source, table);
+        }
         SourceCatalog locked = catalog.readUnchanged(source, publication);
         RepairPlanner planner = new RepairPlanner(source, position, locked.snapshot(), backfill);
         List<TableRepair> repairs = new ArrayList<>();
         for (SourceTable table : changedTables) {
             planner.planRepair(table, scopes.get(table.schema().name())).ifPresent(repairs::add);
         }
+        for (TableRepair repair : repairs) {
+            if (repair.keptRowsSql() == null) {
+                Database.execute(source, LOCK_SQL.formatted(repair.table().getQualifiedSqlName()));
+            }
+        }
         return new Repair(locked.snapshot(), locked.readMicros(), repairs);
     }
 
     /**
-     * Verifies the catalog through {@code other}, and then releases the locks of {@code source}. If the store's DDL waits
-     * for those locks and blocks the verification, it releases them first.
+     * Locks a table with its partitions. If the store holds one of those, it locks only the root. The planner then locks the
+     * leaves that it needs, and the check of the catalog finds a rewrite since the snapshot.
      */
-    static SourceCatalog end(Connection source, Connection other, SourceCatalog catalog, String publication)
-            throws SQLException {
+    private static void lockAvailableRelations(Connection source, SourceTable table) throws SQLException {
+        Database.execute(source, LOCK_SQL.formatted("ONLY " + table.getQualifiedSqlName()));
+        Savepoint savepoint = source.setSavepoint();
         try {
-            Database.execute(other, "SET lock_timeout = " + LOCK_TIMEOUT_MS);
-            return catalog.readUnchanged(other, publication);
+            Database.execute(source, LOCK_SQL.formatted(table.getQualifiedSqlName()));
         } catch (SQLException e) {
             if (!ControlConnection.isLockTimeout(e)) {
                 throw e;
             }
-            source.setAutoCommit(true);
-            return catalog.readUnchanged(source, publication);
-        } finally {
-            source.setAutoCommit(true);
+            source.rollback(savepoint);
         }
+    }
+
+    /**
+     * Releases the locks of {@code source}, after a check through {@code other} that no DDL has changed the rows that were
+     * read. The locks do not exclude all such DDL: an enum's label can be renamed, and so can a schema.
+     */
+    void end(Connection source, Connection other, SourceCatalog catalog, String publication) throws SQLException {
+        if (!tables.isEmpty()) {
+            Map<String, TableFingerprint> fingerprints =
+                    catalog.readWithoutLocks(other, publication).getFingerprints();
+            for (TableRepair repair : tables) {
+                TableSchema schema = repair.table().schema();
+                TableFingerprint before = repair.table().getFingerprint();
+                TableFingerprint after = fingerprints.get(SourcePosition.getKey(schema));
+                if (after == null
+                        || !after.identity().equals(before.identity())
+                        || !after.findChangedColumns(schema, before, false).isEmpty()) {
+                    throw new SessionRestartException("PostgreSQL's catalog changed during a repair");
+                }
+            }
+        }
+        source.setAutoCommit(true);
+    }
+
+    /** Describes a lock timeout of {@link #begin} or {@link #readRows}. {@code connection} must not be the repair's. */
+    static CarpoolException createLockError(Connection connection, SourceCatalog catalog) throws SQLException {
+        Long[] oids = catalog.tables().stream()
+                .flatMap(table ->
+                        Stream.concat(Stream.of(table.relation().oid()), table.relation().leaves().keySet().stream()))
+                .toArray(Long[]::new);
+        List<String> locks = Database.query(connection, """
+                SELECT format('%s by pid %s', relation::regclass, pid) FROM pg_locks JOIN pg_database d ON d.oid = database
+                WHERE datname = current_database() AND relation::bigint = ANY (?::bigint[]) AND mode = 'AccessExclusiveLock'
+                ORDER BY 1 LIMIT 5""", row -> row.getString(1), (Object) oids);
+        return new CarpoolException(
+                ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                "a repair after DDL waits for an exclusive lock on a table that it must read; locked: " + locks);
     }
 
     void readRows(TableReader reader, TransactionBuffer buffer) throws SQLException {

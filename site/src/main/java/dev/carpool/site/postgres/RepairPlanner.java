@@ -4,6 +4,7 @@ import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.storage.Database;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -11,7 +12,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +37,7 @@ final class RepairPlanner {
             Set<Long> keptOids,
             boolean coversFormerPartitions) {}
 
-    /** {@code source} is in a transaction with {@code snapshot} that has locked the tables. */
+    /** {@code source} is in a transaction with {@code snapshot} that has locked at least the roots of the tables. */
     RepairPlanner(Connection source, SourcePosition position, TransactionSnapshot snapshot, ColumnBackfill backfill) {
         this.backfill = backfill;
         this.source = source;
@@ -67,14 +67,12 @@ final class RepairPlanner {
             throw new CopyRequiredException("Table %s, its primary key or its publication was replaced in PostgreSQL."
                     .formatted(table.getSqlName()));
         }
-        Map<Long, String> constraints = readConstraints(current.leaves().keySet());
         Set<Long> continuousOids = new HashSet<>();
         for (Map.Entry<Long, TableFingerprint.Leaf> leaf : current.leaves().entrySet()) {
             TableFingerprint.Leaf before = earlier.leaves().get(leaf.getKey());
             if (before != null
                     && before.attachment().equals(leaf.getValue().attachment())
-                    && (before.file() == leaf.getValue().file()
-                            || hasOldRow(table, getLeafSql(leaf.getKey(), constraints)))) {
+                    && (before.file() == leaf.getValue().file() || hasOldRow(table, lockLeaf(leaf.getKey())))) {
                 continuousOids.add(leaf.getKey());
             }
         }
@@ -111,10 +109,12 @@ final class RepairPlanner {
                 .orElseThrow(() -> new CopyRequiredException(
                         "The partitions of %s changed, and the site cannot evaluate their bounds."
                                 .formatted(table.getSqlName())));
-        List<String> readConditions = current.leaves().keySet().stream()
-                .filter(oid -> !keptOids.contains(oid))
-                .map(oid -> getLeafSql(oid, constraints))
-                .toList();
+        List<String> readConditions = new ArrayList<>();
+        for (long oid : current.leaves().keySet()) {
+            if (!keptOids.contains(oid)) {
+                readConditions.add(lockLeaf(oid));
+            }
+        }
         return Optional.of(new TableRepair(table, keptRowsSql, readConditions, keptOids, hasLeafBounds));
     }
 
@@ -131,19 +131,22 @@ final class RepairPlanner {
                                 .computeIfAbsent(partition, _ -> new HashSet<>())
                                 .add(oid)));
         leavesByOid.values().removeIf(leaves -> !keptOids.containsAll(leaves));
-        readConstraints(leavesByOid.keySet()).forEach((oid, constraint) -> {
-            if (PartitionConditions.translate(table, List.of(constraint)).isEmpty()) {
-                leavesByOid.remove(oid);
-            }
-        });
+        Map<Long, String> constraints = PartitionBounds.readConstraints(source, table, leavesByOid.keySet());
+        constraints
+                .values()
+                .removeIf(constraint -> PartitionConditions.translate(table, List.of(constraint))
+                        .isEmpty());
+        leavesByOid.keySet().retainAll(constraints.keySet());
         keptOids.clear();
         leavesByOid.values().forEach(keptOids::addAll);
         return leavesByOid.keySet();
     }
 
     private Optional<String> translateBounds(SourceTable table, Set<Long> oids) throws SQLException {
-        return PartitionConditions.translate(
-                table, List.copyOf(readConstraints(oids).values()));
+        Map<Long, String> constraints = PartitionBounds.readConstraints(source, table, oids);
+        return constraints.size() < oids.size()
+                ? Optional.empty()
+                : PartitionConditions.translate(table, List.copyOf(constraints.values()));
     }
 
     /**
@@ -161,18 +164,16 @@ final class RepairPlanner {
         return !Database.query(source, sql, _ -> true).isEmpty();
     }
 
-    /** A leaf is read through its root, which has the privileges. The constraint lets PostgreSQL skip the others. */
-    private static String getLeafSql(long oid, Map<Long, String> constraints) {
-        return "tableoid = %d AND %s".formatted(oid, constraints.get(oid));
-    }
-
-    private Map<Long, String> readConstraints(Set<Long> oids) throws SQLException {
-        return Database.query(
-                        source,
-                        "SELECT leaf, coalesce(pg_get_partition_constraintdef(leaf), 'true') FROM unnest(?::bigint[]) leaf",
-                        row -> Map.entry(row.getLong(1), row.getString(2)),
-                        (Object) oids.toArray(Long[]::new))
-                .stream()
-                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+    /**
+     * Returns the condition that selects a leaf, which is locked from then on. It is read through its root, which has the
+     * privileges. The constraint lets PostgreSQL skip the other leaves, and their locks.
+     */
+    private String lockLeaf(long oid) throws SQLException {
+        String sql = "SELECT coalesce(pg_get_partition_constraintdef(?::bigint::oid), 'true')";
+        return "tableoid = %d AND %s"
+                .formatted(
+                        oid,
+                        Database.query(source, sql, row -> row.getString(1), oid)
+                                .getFirst());
     }
 }

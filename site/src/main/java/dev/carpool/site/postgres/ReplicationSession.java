@@ -84,7 +84,14 @@ final class ReplicationSession {
                 slot.dropIfExists(control);
             }
             Connection replication = register(address.connectForReplication());
-            readVerifiedTimeline(replication, control, isFenced);
+            String systemId =
+                    readVerifiedTimeline(replication, control, isFenced).systemId();
+            if (isFenced) {
+                slot.dropFromOtherDatabase(
+                        control,
+                        position.map(json -> SourcePosition.getLsn(json, systemId))
+                                .orElse(0L));
+            }
             if (!isFenced && SourcePosition.parse(position.orElseThrow()).hasUncheckedZones()) {
                 revokeLocalTimes(control);
             }
@@ -303,14 +310,23 @@ final class ReplicationSession {
         ColumnBackfill backfill =
                 new ColumnBackfill(store, state, absences, catalog, options.siteId(), () -> aborted.getCount() == 0);
         backfill.updateStatuses(zone);
-        Repair repair = Repair.begin(source.control, position, catalog, state.tablesToRepair, backfill, slot.name());
-        repair.readRows(new TableReader(source.control, options.siteId(), this::reportProgress), buffer);
         PartitionProbe partitions = new PartitionProbe(source.heartbeat, catalog);
-        Optional<PartitionProbe.Invalidation> probeStart = partitions.pollInvalidation();
-        // The repair's locks are held until its end is verified, so frequent truncations cannot starve it.
-        long heartbeatNanos = heartbeats.writeHeartbeat(source.heartbeat);
-        SourceCatalog verified = Repair.end(source.control, source.heartbeat, catalog, slot.name());
-
+        Repair repair;
+        StreamStart start;
+        try {
+            repair = Repair.begin(source.control, position, catalog, state.tablesToRepair, backfill, slot.name());
+            // The repair holds its locks, so frequent truncations cannot starve it.
+            start = StreamStart.write(source.heartbeat, heartbeats, partitions, catalog, slot.name());
+            repair.readRows(new TableReader(source.control, options.siteId(), this::reportProgress), buffer);
+        } catch (SQLException e) {
+            if (ControlConnection.isLockTimeout(e)) {
+                throw Repair.createLockError(source.heartbeat, catalog);
+            }
+            throw e;
+        }
+        SourceCatalog verified = start.catalog();
+        repair.end(source.control, source.heartbeat, verified, slot.name());
+        Optional<PartitionProbe.Invalidation> probeStart = start.firstInvalidation();
         isCopying = false;
         state.copyError = null;
         state.copyConnectionLossCount = 0;
@@ -328,7 +344,8 @@ final class ReplicationSession {
         long lastCommitMicros = Math.max(position.commitMicros(), commits.lastCommitMicros());
         // Any commit between two sessions may have attached a partition that a later one has removed.
         PartitionMerge partitionMerge = new PartitionMerge(mergeBuffer);
-        probeStart.ifPresent(start -> partitionMerge.extendTo(lastCommitMicros, start.lsn()));
+        probeStart.ifPresent(first -> partitionMerge.extendTo(lastCommitMicros, first.lsn()));
+        start.laterInvalidation().ifPresent(later -> partitionMerge.extendTo(later.micros(), verified.readLsn()));
         Map<String, Long> labelLsns = labels.getLsns(commits, catalog.readLsn());
 
         ReplicationStream stream = new ReplicationStream(source.replication, slot, confirmedLsn, verified);
@@ -367,7 +384,7 @@ final class ReplicationSession {
                 heartbeats,
                 buffer,
                 isRepairing
-                        ? new TransactionAssembler.OpenRepair(repair.snapshot(), repairBuffer, heartbeatNanos)
+                        ? new TransactionAssembler.OpenRepair(repair.snapshot(), repairBuffer, start.heartbeatNanos())
                         : null,
                 lastCommitMicros,
                 this::isPlausibleVersion);
@@ -379,14 +396,14 @@ final class ReplicationSession {
         Thread additions =
                 Thread.ofPlatform().name("postgres-backfill").daemon().start(() -> completeAdditions(backfill));
         try {
-            gate.pollPartitions();
+
             if (confirmedLsn < position.lsn()) {
                 reader.skipThrough(position);
             }
             reader.readMessages(verified.isStandbyCandidate(), () -> backfillConnection != null);
         } catch (SessionRestartException e) {
             control.setSnapshotRetained(false);
-            releaseSlot(source, verified.isStandbyCandidate() ? gate.getAppliedLsn() : 0);
+            releaseSlot(source, verified.isStandbyCandidate() ? gate.getConfirmableLsn() : 0);
             throw e;
         } finally {
             if (gate.getAppliedLsn() > 0) {
@@ -422,6 +439,16 @@ final class ReplicationSession {
             @Override
             public Optional<PartitionProbe.Invalidation> pollInvalidation() throws SQLException {
                 return partitions.pollInvalidation();
+            }
+
+            @Override
+            public void keepStreamAlive() {
+                try {
+                    stalls.stream.sendStatusIfDue();
+                } catch (IOException e) {
+                    // The transaction is complete, and the next read of the stream fails.
+                    LOGGER.debug("Cannot send a status to {}", address, e);
+                }
             }
 
             @Override

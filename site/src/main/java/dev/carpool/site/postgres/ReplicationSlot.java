@@ -1,9 +1,11 @@
 package dev.carpool.site.postgres;
 
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.SqlText;
 import dev.carpool.storage.Database;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Optional;
 import org.postgresql.PGConnection;
 import org.postgresql.replication.LogSequenceNumber;
@@ -88,6 +90,34 @@ record ReplicationSlot(String name) {
                 _ -> true,
                 name,
                 LogSequenceNumber.valueOf(lsn).asString());
+    }
+
+    /**
+     * Drops the site's own slot from another database of the server, such as one that has been renamed. Slot names are
+     * unique in a server.
+     *
+     * @param storedLsn the site's position on this server, or 0. A slot that was created after the site's is ahead of it.
+     */
+    void dropFromOtherDatabase(Connection connection, long storedLsn) throws SQLException {
+        Database.query(connection, """
+                SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
+                WHERE slot_name = ? AND database <> current_database() AND NOT active AND confirmed_flush_lsn - '0/0' <= ?""", _ -> true, name, storedLsn);
+    }
+
+    /** Throws the error of creating the slot if another database has its name, with that database and the remedy. */
+    void checkDatabase(Connection connection) throws SQLException {
+        List<String> databases = Database.query(
+                connection,
+                "SELECT database FROM pg_replication_slots WHERE slot_name = ? AND database <> current_database()",
+                row -> row.getString(1),
+                name);
+        if (!databases.isEmpty()) {
+            throw new SQLException(
+                    ("replication slot %1$s belongs to database %2$s. If another cluster uses the slot, choose another name"
+                                    + " with slot= in the URL; otherwise run SELECT pg_drop_replication_slot('%1$s')")
+                            .formatted(name, databases.getFirst()),
+                    ErrorCode.DUPLICATE_OBJECT.getSqlState());
+        }
     }
 
     /** Fails if another process is streaming from the slot. */

@@ -52,9 +52,10 @@ final class ReplicationStream {
             switch (type) {
                 case 'd' -> {
                     if (socket.receiveChar() == 'w') {
-                        long lsn = ByteBuffer.wrap(socket.receive(DATA_HEADER_BYTES))
-                                .getLong();
-                        return reader.readMessage(lsn, byteCount - Byte.BYTES - DATA_HEADER_BYTES);
+                        ByteBuffer header = ByteBuffer.wrap(socket.receive(DATA_HEADER_BYTES));
+                        long sendMicros = header.getLong(2 * Long.BYTES) + PgOutput.POSTGRES_EPOCH_MICROS;
+                        return reader.readMessage(
+                                header.getLong(0), sendMicros, byteCount - Byte.BYTES - DATA_HEADER_BYTES);
                     }
                     // A keepalive, whose last byte requests a reply.
                     socket.skip(2 * Long.BYTES);

@@ -33,6 +33,7 @@ final class SourceAddress {
     /** Fixes the text format of values, and makes a row security policy an error instead of a filter. */
     private static final String SESSION_SQL = """
             SET TimeZone = 'UTC'; SET IntervalStyle = postgres; SET extra_float_digits = 3; SET row_security = off;
+            SET lock_timeout = 0;
             SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0; SET synchronous_commit = local;
             SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ('idle_session_timeout', 'transaction_timeout');
             SET tcp_keepalives_idle = 30; SET tcp_keepalives_interval = 10; SET tcp_keepalives_count = 3;

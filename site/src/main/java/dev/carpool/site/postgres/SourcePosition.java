@@ -168,6 +168,21 @@ record SourcePosition(
                         .anyMatch(name -> name.asText().equals(getKey(table)));
     }
 
+    /** Returns the LSN of a position of any format, or 0 unless it is of the server with {@code systemId}. */
+    static long getLsn(String json, String systemId) {
+        JsonNode tree = parseTree(json);
+        return tree.at("/timeline/system_id").asText().equals(systemId)
+                ? tree.path("lsn").asLong()
+                : 0;
+    }
+
+    /** Returns a position of the current format with another marker. */
+    static String replaceMarker(String json, TimelineMarker marker) {
+        JsonNode tree = parseTree(json);
+        tree.withObjectProperty("timeline").set("marker", Json.MAPPER.valueToTree(marker));
+        return tree.toString();
+    }
+
     /** Returns a table's fingerprint in a position of any format. */
     static Optional<TableFingerprint> findFingerprint(String json, TableSchema table) {
         return Optional.ofNullable(parseTree(json).path("tables").get(getKey(table)))

@@ -7,6 +7,7 @@ import dev.carpool.core.catalog.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -49,6 +50,7 @@ record SourceTable(TableSchema schema, Relation relation) {
      * {@code category} is {@code pg_type.typcategory}, and {@code baseType} is the type's name below any domains.
      *
      * @param elementType the type's name below any domains and arrays
+     * @param scale the digits after the point of a type that fixes them
      * @param functionVersions the transactions that last wrote the user-defined functions that {@code generation} calls
      * @param hasPartitionExpressions whether a partition overrides {@code generation}
      * @param minTupleIndex with {@code maxTupleIndex}, the bounds of the column's current index in the stream's tuples
@@ -59,6 +61,7 @@ record SourceTable(TableSchema schema, Relation relation) {
             String baseType,
             String elementType,
             boolean hasEnumElements,
+            @Nullable Integer scale,
             @Nullable Generation generation,
             String functionVersions,
             boolean hasPartitionExpressions,
@@ -172,8 +175,17 @@ record SourceTable(TableSchema schema, Relation relation) {
         String prefix = (isRounded ? "real/" : "")
                 + (isBitsAsNumber ? "bits/" : "")
                 + (schema.primaryKey().isEmpty() ? column.functionVersions : "");
+        boolean isRescaled = schema.findDeclaredColumn(name)
+                .map(ColumnSchema::type)
+                .filter(type -> type.isExactNumber()
+                        && type.scale() != SqlType.VARIABLE_SCALE
+                        && !Objects.equals(column.scale, type.scale()))
+                .isPresent();
         return new TableFingerprint.Column(
-                prefix + column.fingerprint.identity(), column.fingerprint.version(), column.fingerprint.enumLabels());
+                prefix + column.fingerprint.identity(),
+                column.fingerprint.version(),
+                column.fingerprint.enumLabels(),
+                isRescaled);
     }
 
     /** Returns why the table cannot be followed, apart from its publication and its missing columns. */

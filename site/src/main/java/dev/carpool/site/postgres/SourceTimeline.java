@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param systemId changed by initdb, and so by pg_upgrade
  * @param timelineId changed by a promotion or a point-in-time recovery
- * @param marker written before the site's copy, on any timeline but the first
+ * @param marker written before the site's copy or its latest clean stop; an earlier release wrote none on the first timeline
  */
 record SourceTimeline(
         String systemId, long timelineId, @Nullable TimelineMarker marker) {
@@ -24,9 +24,9 @@ record SourceTimeline(
                 .getFirst();
     }
 
-    /** Returns the timeline of a new copy. It writes a marker if another server can have the same ids. */
+    /** Returns the timeline of a new copy. */
     SourceTimeline writeMarker(Connection connection) throws SQLException {
-        return isFirst() ? this : new SourceTimeline(systemId, timelineId, TimelineMarker.write(connection));
+        return new SourceTimeline(systemId, timelineId, TimelineMarker.write(connection));
     }
 
     /**
@@ -41,12 +41,12 @@ record SourceTimeline(
                     "PostgreSQL has failed over, or was restored or upgraded: it has %s, and the site's rows have %s."
                             .formatted(this, stored == null ? "no recorded timeline" : stored));
         }
-        if (stored == null || isFirst()) {
+        if (stored == null || (isFirst() && stored.marker == null)) {
             return this;
         }
         if (stored.marker == null || stored.marker.isContradictedBy(connection)) {
             throw new CopyRequiredException(
-                    "PostgreSQL has %s, but the site's rows may be from another standby that was promoted to it."
+                    "PostgreSQL has %s, but the site's rows may be from another standby that was promoted to it, or from before a restore."
                             .formatted(this));
         }
         return stored;

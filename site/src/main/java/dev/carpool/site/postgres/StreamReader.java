@@ -9,7 +9,8 @@ import org.postgresql.replication.LogSequenceNumber;
 
 /**
  * Applies the replication stream to the store, exactly once. The slot is confirmed only up to the position that the store
- * has persisted with its rows. The stream starts at the slot's position, which may be earlier, and must then repeat the
+ * has persisted with its rows. The stream starts at the slot's position, which is earlier unless the
+ * {@link TimelineMarker} is recent, and must then repeat the
  * store's last commit: that proves that the source was not restored to another history.
  */
 final class StreamReader {
@@ -75,13 +76,13 @@ final class StreamReader {
             PgOutput message = stream.readMessage();
             assembler.addMessage(message);
             if (message instanceof PgOutput.Commit
-                    && gate.getAppliedLsn() > confirmedLsn
+                    && gate.getConfirmableLsn() > confirmedLsn
                     && System.nanoTime() - lastConfirmNanos >= intervalNanos
                     && !(isStandbyCandidate && isBackfilling.getAsBoolean())) {
                 if (isStandbyCandidate) {
                     throw new SessionRestartException("The slot is due to advance");
                 }
-                confirmedLsn = gate.getAppliedLsn();
+                confirmedLsn = gate.getConfirmableLsn();
                 store.flush();
                 stream.confirmLsn(confirmedLsn);
                 lastConfirmNanos = System.nanoTime();

@@ -256,7 +256,8 @@ final class TableDecoder {
             return List.of(text);
         }
         try {
-            return ArrayText.parse(text, label -> label);
+            Map<String, String> labels = new HashMap<>();
+            return ArrayText.parse(text, label -> labels.computeIfAbsent(label, _ -> label));
         } catch (CarpoolException e) {
             // The converter refuses an array with several dimensions, and an unreadable value.
             return List.of();

@@ -1,6 +1,7 @@
 package dev.carpool.site.postgres;
 
 import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
 import java.util.List;
 import java.util.Map;
@@ -26,8 +27,9 @@ record TableFingerprint(
      * @param identity its number and types
      * @param version changed by any ALTER COLUMN
      * @param enumLabels the labels of every enum within its type, by the oid and version of their catalog rows
+     * @param isRescaled whether the site stores its numbers with another scale than the source
      */
-    record Column(String identity, String version, Map<String, String> enumLabels) {
+    record Column(String identity, String version, Map<String, String> enumLabels, boolean isRescaled) {
         /** A change between varchar (oid 1043) and text (oid 25) keeps every value, unless it rewrites the table. */
         String getValueIdentity() {
             return identity.replaceFirst("/1043$", "/25");
@@ -66,6 +68,7 @@ record TableFingerprint(
                     }
                     return !after.getValueIdentity().equals(before.getValueIdentity())
                             || !after.enumLabels.entrySet().containsAll(before.enumLabels.entrySet())
+                            || (before.isRescaled && column.type().scale() == SqlType.VARIABLE_SCALE)
                             || (isRewritten && !after.version.equals(before.version));
                 })
                 .toList();

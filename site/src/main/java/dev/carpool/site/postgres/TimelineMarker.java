@@ -9,14 +9,14 @@ import java.util.stream.LongStream;
 
 /**
  * A random number that a PostgreSQL server stores as the outcomes of empty transactions, which needs no privilege and no
- * table. Two standbys that were promoted to the same timeline id do not share it.
+ * table. Two standbys that were promoted to the same timeline id do not share it, and neither does an older disk image.
  *
  * @param bits bit {@code i} is set if the transaction {@code xids.get(i)} committed
  */
 record TimelineMarker(List<Long> xids, long bits) {
     private static final int BIT_COUNT = 48;
 
-    /** Writes a new marker. It is durable once the server has flushed any later WAL, as it does to create a slot. */
+    /** Writes a new marker. It is durable once the server has flushed any later WAL, as it does for a new slot or a heartbeat. */
     static TimelineMarker write(Connection connection) throws SQLException {
         long bits = new SecureRandom().nextLong(1L << BIT_COUNT);
         long[] xids = new long[BIT_COUNT];
@@ -37,16 +37,11 @@ record TimelineMarker(List<Long> xids, long bits) {
     /** Returns whether a server contradicts this marker. An outcome that VACUUM has discarded contradicts nothing. */
     boolean isContradictedBy(Connection connection) throws SQLException {
         String sql = """
-                SELECT CASE WHEN id < pg_snapshot_xmax(pg_current_snapshot()) THEN pg_xact_status(id) <> ? ELSE true END
-                FROM (SELECT ?::text::xid8 AS id) AS marker""";
-        for (int index = 0; index < xids.size(); index++) {
-            String expectedStatus = isCommitted(bits, index) ? "committed" : "aborted";
-            if (Database.query(connection, sql, row -> row.getBoolean(1), expectedStatus, xids.get(index))
-                    .getFirst()) {
-                return true;
-            }
-        }
-        return false;
+                SELECT FROM unnest(?::bigint[]::text[]::xid8[]) WITH ORDINALITY AS marker (id, number)
+                WHERE CASE WHEN id >= pg_snapshot_xmax(pg_current_snapshot()) THEN true
+                      ELSE pg_xact_status(id) <> CASE ?::bigint >> (number::int - 1) & 1 WHEN 1 THEN 'committed' ELSE 'aborted' END END""";
+        return !Database.query(connection, sql, _ -> true, xids.toArray(Long[]::new), bits)
+                .isEmpty();
     }
 
     private static boolean isCommitted(long bits, int index) {

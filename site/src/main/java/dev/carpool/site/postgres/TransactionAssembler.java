@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,9 +17,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * Collects the stream's messages into the store's transactions. Every version of the store must be a state that the
  * source had, so consecutive transactions are merged during a {@link Repair}, while the source has an invalid row
- * or {@link MinVersionMessages message}, and while there are {@link UnverifiedRows}.
+ * or {@link MinVersionMessages message}, while there are {@link UnverifiedRows}, and after a commit of unknown time.
  */
 final class TransactionAssembler {
+    /** A stream that keeps up has a heartbeat at least this often. */
+    private static final long MAX_CURRENT_GAP_MICROS =
+            TimeUnit.NANOSECONDS.toMicros(Heartbeats.IDLE_INTERVAL_NANOS) * 6 / 5;
+
     private final ChangeDecoder decoder;
     private final ControlConnection control;
     private final CommitGate gate;
@@ -30,6 +35,11 @@ final class TransactionAssembler {
     private @Nullable OpenRepair repair;
     private int xid;
     private long lastWriteMicros;
+    private PgOutput.@Nullable Origin origin;
+    /** The time of this session's last commit without an origin, or 0. */
+    private long lastLocalCommitMicros;
+    /** Whether only the next heartbeat bounds the time of a commit. */
+    private boolean hasUndatedCommit;
 
     /** The transactions that the gate has not received, without the heartbeats. */
     private long writeCount;
@@ -77,11 +87,13 @@ final class TransactionAssembler {
             case PgOutput.Begin begin -> {
                 verifyRowsBefore(begin.commitLsn());
                 xid = begin.xid();
+                origin = null;
                 heartbeatNanos = OptionalLong.empty();
                 if (!gate.isVisible(xid)) {
                     xids.add(xid);
                 }
             }
+            case PgOutput.Origin found -> origin = found;
             case PgOutput.Relation relation -> decoder.addRelation(relation);
             case PgOutput.Row row -> addRow(row);
             case PgOutput.Truncate truncate -> getBuffer().add(decoder.decodeTruncate(truncate));
@@ -145,12 +157,29 @@ final class TransactionAssembler {
         gate.observeCommit(xid);
         if (heartbeatNanos.isEmpty()) {
             writeCount++;
-            lastWriteMicros = repair == null ? commit.commitMicros() : Math.max(lastWriteMicros, commit.commitMicros());
         }
+        recordCommitTime(commit);
         endVersion(commit);
         if (unverifiedCommit != null && heartbeatNanos.isPresent()) {
             // An idle stream would not pass the lookups before the next periodic heartbeat.
             heartbeats.requestHeartbeat();
+        }
+    }
+
+    /** A transaction with an origin counts from when it was sent, unless the stream is behind. Then it is merged. */
+    private void recordCommitTime(PgOutput.Commit commit) {
+        if (origin != null && origin.sendMicros() - lastLocalCommitMicros > MAX_CURRENT_GAP_MICROS) {
+            hasUndatedCommit = true;
+            isMerged = true;
+            return;
+        }
+        long micros = origin == null ? commit.commitMicros() : origin.sendMicros();
+        if (heartbeatNanos.isEmpty() || hasUndatedCommit) {
+            lastWriteMicros = repair == null ? micros : Math.max(lastWriteMicros, micros);
+        }
+        if (origin == null) {
+            lastLocalCommitMicros = micros;
+            hasUndatedCommit = false;
         }
     }
 
@@ -162,6 +191,7 @@ final class TransactionAssembler {
         Optional<String> stallReason = findStallReason();
         isMerged |= repair != null || stallReason.isPresent();
         boolean canEndMerge = pendingHeartbeatNanos.isPresent()
+                && !hasUndatedCommit
                 && (repair == null || pendingHeartbeatNanos.getAsLong() - repair.endNanos >= 0);
         if (unverifiedCommit != null || (isMerged && !canEndMerge && contradiction == null)) {
             return;

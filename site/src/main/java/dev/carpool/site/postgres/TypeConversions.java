@@ -32,8 +32,7 @@ final class TypeConversions {
             return Optional.empty();
         }
         return type.isArray()
-                ? conversion.map(
-                        element -> text -> ArrayText.format(ArrayText.parse(text, element::apply), Object::toString))
+                ? conversion.map(element -> text -> ArrayText.convertElements(text, element))
                 : conversion;
     }
 

@@ -152,7 +152,11 @@ public final class SiteSegments {
 
     /** A reader that has outlived its incarnation gets none, so it cannot displace the segments of the next. */
     private Optional<TableIdentity> findIdentity(StoreReader reader, TableSchema schema) {
-        return TableIdentity.find(reader.getIncarnation(), schema, store.getColumnStates())
+        return TableIdentity.find(
+                        reader.getIncarnation(),
+                        schema,
+                        store.getColumnStates(),
+                        column -> store.hasLargeValues(schema, column))
                 .filter(_ -> reader.getIncarnation() == store.getIncarnation());
     }
 

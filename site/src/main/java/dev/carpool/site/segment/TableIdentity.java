@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * What must be equal for segments to hold a store's rows. Within an incarnation, only commits change the values of a
  * column that has been readable, and the names of tables and columns are never reused.
  *
- * @param columns those that have been readable, without the site column
+ * @param columns those that have been readable, without the site column and those with large values
  */
 record TableIdentity(
         long incarnation,
@@ -25,11 +25,13 @@ record TableIdentity(
      *
      * @param states must have been read after the incarnation, since a refill changes both
      */
-    static Optional<TableIdentity> find(long incarnation, TableSchema table, ColumnStates states) {
+    static Optional<TableIdentity> find(
+            long incarnation, TableSchema table, ColumnStates states, Predicate<ColumnSchema> hasLargeValues) {
         Predicate<String> isFilled =
                 name -> states.getState(table.name(), name).firstVersion() != ColumnStates.NO_VERSION;
         List<Column> columns = table.getReadableColumns().stream()
                 .filter(column -> !column.name().equals(table.siteColumn()) && isFilled.test(column.name()))
+                .filter(hasLargeValues.negate())
                 .map(column -> new Column(column.name(), column.type()))
                 .toList();
         String dateName = table.findDateColumn().map(ColumnSchema::name).orElse(null);

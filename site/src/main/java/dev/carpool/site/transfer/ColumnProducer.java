@@ -109,7 +109,6 @@ final class ColumnProducer {
         // The latest commit is readable only once it has been applied.
         store.flush();
         try (StoreReader reader = SiteScanner.openReader(store, version, incarnation)) {
-            String snapshotSql = reader.getSnapshotSql(tableName, version);
             TableStatistics statistics = store.getStatistics().get(tableName);
             if (statistics == null) {
                 throw new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, "No statistics of table=" + tableName);
@@ -120,13 +119,25 @@ final class ColumnProducer {
                     || measured.incarnation() != incarnation
                     || Math.abs(statistics.rowCount() - measured.rowCount()) > measured.rowCount() / 10) {
                 measured = new MeasuredCosts(
-                        table,
-                        incarnation,
-                        statistics.rowCount(),
-                        ColumnCostSampler.measureSample(database, table, snapshotSql, statistics));
+                        table, incarnation, statistics.rowCount(), measureSample(reader, table, version, statistics));
                 costsByTable.put(tableName, measured);
             }
             return measured.sample().costs();
+        }
+    }
+
+    /** Values that are too long to read must not leave the table's other columns without costs. */
+    private ColumnCostSampler.Sample measureSample(
+            StoreReader reader, TableSchema table, long version, TableStatistics statistics) {
+        try {
+            return ColumnCostSampler.measureSample(
+                    database, table, reader.getSnapshotSql(table.name(), version), statistics);
+        } catch (CarpoolException e) {
+            if (e.getCode() != ErrorCode.PROGRAM_LIMIT_EXCEEDED && e.getCode() != ErrorCode.OUT_OF_MEMORY) {
+                throw e;
+            }
+            return ColumnCostSampler.measureSample(
+                    database, table, reader.getAbridgedSnapshotSql(table.name(), version), statistics);
         }
     }
 

@@ -51,13 +51,24 @@ WITH server AS (
            coalesce(b.attnames @> coalesce(columns.names, '{}'), false) AS is_published,
            EXISTS (SELECT FROM publication p WHERE to_jsonb(p) ->> 'pubgencols' = 'n') AS omits_generated_columns,
            ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = t.oid AND attnum = ANY (k.conkey) ORDER BY attnum) AS key_names,
-           -- A publication of a schema omits a table for as long as the table is in another schema.
+           -- A publication of a schema omits a table for as long as the table is in another schema, and one of an ancestor
+           -- for as long as it is detached.
            concat_ws('/', t.oid, k.oid, (
-               SELECT concat_ws('/', p.oid, p.xmin, coalesce(
-                   (SELECT oid::text FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = t.oid),
-                   (SELECT s.oid || '/' || d.xmin FROM pg_publication_namespace s, pg_depend d
-                    WHERE pnpubid = p.oid AND pnnspid = t.relnamespace AND classid = 'pg_class'::regclass
-                      AND objid = t.oid AND refclassid = 'pg_namespace'::regclass)))
+               WITH RECURSIVE lineage (oid, attachment, depth) AS (
+                   SELECT t.oid, NULL::text, 0
+                   UNION ALL
+                   SELECT inhparent, i.xmin::text, depth + 1
+                   FROM lineage JOIN pg_inherits i ON inhrelid = oid JOIN pg_partitioned_table ON partrelid = inhparent
+               ), memberships AS (
+                   SELECT attachment, depth, coalesce(
+                       (SELECT oid::text FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = l.oid),
+                       (SELECT s.oid || '/' || d.xmin FROM pg_publication_namespace s, pg_depend d
+                        WHERE pnpubid = p.oid AND pnnspid = refobjid AND classid = 'pg_class'::regclass
+                          AND objid = l.oid AND refclassid = 'pg_namespace'::regclass)) AS membership
+                   FROM lineage l, publication p)
+               SELECT concat_ws('/', p.oid, p.xmin, (
+                   SELECT string_agg(concat_ws('/', attachment, membership), '/' ORDER BY depth) FROM memberships
+                   WHERE depth <= (SELECT min(depth) FROM memberships WHERE membership IS NOT NULL)))
                FROM publication p)) AS identity,
            coalesce(columns.by_name, '{}') AS columns,
            coalesce(leaves.by_oid, '{}') AS leaves,
@@ -72,6 +83,7 @@ WITH server AS (
                    'base_type', types.base_type,
                    'element_type', types.element_type,
                    'has_enum_elements', types.has_enum_elements,
+                   'scale', information_schema._pg_numeric_scale(atttypid, atttypmod),
                    'generation', generation.definition,
                    'function_versions', coalesce(generation.function_versions, ''),
                    'has_partition_expressions', coalesce(generation.has_partition_expressions, false),
@@ -83,7 +95,7 @@ WITH server AS (
                    'drop_xids', ARRAY(SELECT e.xmin::text::bigint FROM pg_attribute e WHERE e.attrelid = t.oid
                                       AND e.attnum BETWEEN 1 AND a.attnum - 1 AND e.attisdropped),
                    'fingerprint', json_build_object(
-                       'identity', concat_ws('/', md5(generation.definition::text), attnum, types.identity), 'version', a.xmin,
+                       'identity', concat_ws('/', md5(generation.definition::text), types.field_numbers, attnum, types.identity), 'version', a.xmin,
                        'enum_labels', coalesce(types.enum_labels, '{}')))) AS by_name
         FROM pg_attribute a, LATERAL (
             -- Every type that the column's values are made of: through domains, arrays, ranges and composite types.
@@ -97,6 +109,9 @@ WITH server AS (
                     UNION ALL SELECT f.atttypid FROM pg_attribute f WHERE f.attrelid = typrelid AND f.attnum > 0) part (oid)
                 WHERE part.oid <> 0)
             SELECT string_agg(oid::text, ',' ORDER BY oid) AS identity,
+                   -- Replacing a composite type's field by one of the same type changes every value.
+                   string_agg((SELECT max(f.attnum)::text FROM pg_type y JOIN pg_attribute f ON f.attrelid = typrelid
+                               WHERE y.oid = parts.oid), ',' ORDER BY oid) AS field_numbers,
                    min((SELECT typname::text FROM pg_type y WHERE y.oid = parts.oid AND is_outermost AND typtype <> 'd')) AS base_type,
                    min((SELECT typname::text FROM pg_type y WHERE y.oid = parts.oid AND is_element
                         AND typtype <> 'd' AND typcategory <> 'A')) AS element_type,

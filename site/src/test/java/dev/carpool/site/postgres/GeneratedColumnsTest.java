@@ -182,15 +182,32 @@ class GeneratedColumnsTest extends TestingSourceBase {
     }
 
     @Test
+    void followsUpdatesWithoutAKeyDuringEachRead() throws SQLException {
+        checkSteadyUpdates("COPY (");
+    }
+
+    /** An update between a repair's snapshot and its heartbeat discards that repair. */
+    @Test
     @ExpectedToFail(value = "keyless_generated_updates_stall_site", withExceptions = AssertionError.class)
     void followsSteadyUpdatesWithoutAKey() throws SQLException {
+        checkSteadyUpdates(Heartbeats.PREFIX);
+    }
+
+    /** Updates a row before each request that contains {@code trigger}. */
+    private void checkSteadyUpdates(String trigger) throws SQLException {
         createSite(KEYLESS_SCHEMA);
         site.execute(KEYLESS_INSERT.formatted("NULL"));
         startBehindProxy();
         String updateSql = "UPDATE t SET is_paid = NOT is_paid";
+        long version = site.source.getStore().getLatestCommitVersion();
         AtomicInteger copyCount = new AtomicInteger();
         proxy.interceptor = request -> {
-            if (request.contains("COPY (") && copyCount.incrementAndGet() < 3) {
+            if (request.contains("COPY (") && site.source.getStore().getLatestCommitVersion() == version) {
+                copyCount.incrementAndGet();
+            }
+            if (request.contains(trigger)
+                    && copyCount.get() < 3
+                    && site.source.getStore().getLatestCommitVersion() == version) {
                 site.execute(updateSql);
             }
         };

@@ -14,6 +14,7 @@ import java.net.Socket;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -56,7 +57,7 @@ class SourceConnectionsTest extends TestingSourceBase {
     }
 
     @Test
-    void releasesRepairLocksForDdlThatBlocksTheCatalogRead() throws Exception {
+    void endsARepairWhileDdlWaitsForItsLocks() throws Exception {
         createSite("CREATE TABLE t (id int PRIMARY KEY, twice int GENERATED ALWAYS AS (2 * id) STORED)");
         site.startAndAwait();
         SourceAddress address = new SourceAddress(
@@ -75,9 +76,15 @@ class SourceConnectionsTest extends TestingSourceBase {
             });
             site.waitUntilSourceHasRow("SELECT 1 FROM pg_locks WHERE NOT granted");
 
-            assertThatThrownBy(() -> Repair.end(control, heartbeat, catalog, site.name))
-                    .isInstanceOf(SessionRestartException.class);
+            Database.execute(heartbeat, "SET lock_timeout = " + Repair.LOCK_TIMEOUT_MS);
+            StreamStart.write(heartbeat, new Heartbeats(), new PartitionProbe(heartbeat, catalog), catalog, site.name);
+            RepairPlanner.TableRepair table =
+                    new RepairPlanner.TableRepair(catalog.tables().getFirst(), null, List.of("true"), Set.of(), true);
+            new Repair(catalog.snapshot(), catalog.readMicros(), List.of(table))
+                    .end(control, heartbeat, catalog, site.name);
             ddl.get();
+            assertThatThrownBy(() -> catalog.readUnchanged(control, site.name))
+                    .isInstanceOf(SessionRestartException.class);
         }
     }
 

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.carpool.core.testing.TestingPostgres;
 import dev.carpool.storage.Database;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -187,6 +188,40 @@ class SourceFailoverTest {
             site.replacePosition(
                     position -> ((ObjectNode) position).put("lsn", slotLsn).toString());
             site.port = secondStandby.getPort();
+            site.start();
+
+            assertThat(readIds()).containsExactly("1", "3");
+        }
+    }
+
+    @Test
+    void copiesAgainFromAnOlderDiskImageWithASlotAtItsPosition() throws Exception {
+        site.startAndAwait();
+        try (TestingPostgres image = primary.createStandby()) {
+            image.restart();
+            try (Connection connection = image.connect()) {
+                Files.delete(Path.of(
+                        Database.query(connection, "SHOW data_directory", row -> row.getString(1))
+                                .getFirst(),
+                        "standby.signal"));
+            }
+            image.stopImmediately();
+            image.restart();
+            site.execute("INSERT INTO t VALUES (2)");
+            site.source.close();
+            site.close();
+            site.port = image.getPort();
+            try (Connection connection = image.connect(site.name)) {
+                Database.execute(connection, "INSERT INTO t VALUES (3)");
+                long slotLsn = Database.query(
+                                connection,
+                                "SELECT lsn - '0/0' FROM pg_create_logical_replication_slot('store', 'pgoutput')",
+                                row -> row.getLong(1))
+                        .getFirst();
+                site.replacePosition(
+                        position -> ((ObjectNode) position).put("lsn", slotLsn).toString());
+            }
+
             site.start();
 
             assertThat(readIds()).containsExactly("1", "3");

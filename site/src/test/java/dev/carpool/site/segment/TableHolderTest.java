@@ -104,7 +104,8 @@ class TableHolderTest {
 
     private SegmentedTable openTable(long version) {
         try (StoreReader reader = store.openReader(version)) {
-            TableIdentity identity = TableIdentity.find(reader.getIncarnation(), SALES, store.getColumnStates())
+            TableIdentity identity = TableIdentity.find(
+                            reader.getIncarnation(), SALES, store.getColumnStates(), _ -> false)
                     .orElseThrow();
             return holder.openTable(reader, identity, SALES, version, version).orElseThrow();
         }

@@ -96,7 +96,7 @@ final class ParquetReader {
     /** A type without a zone would get the time in UTC, which is not the one that the writer shows. */
     private static void checkTimeZone(String zone, ColumnSchema column) {
         SqlType type = getScalarType(column);
-        if (isDate(type)
+        if ((isDate(type) || type.kind() == SqlType.Kind.TIME)
                 && type.kind() != SqlType.Kind.TIMESTAMPTZ
                 && !UTC_ZONE.matcher(zone).matches()) {
             throw new CarpoolException(
@@ -132,8 +132,15 @@ final class ParquetReader {
                     column,
                     scale);
         }
-        if (sourceType.startsWith("FLOAT") && getScalarType(column).kind() == SqlType.Kind.DOUBLE) {
-            // A float's shortest text denotes another double than its value.
+        SqlType scalarType = getScalarType(column);
+        if (sourceType.startsWith("UUID") && scalarType.equals(SqlType.BYTEA)) {
+            return new Field(
+                    mapElementsSql(sql, sourceType, "unhex(replace(CAST(%s AS VARCHAR), '-', ''))"::formatted),
+                    sourceType.replace("UUID", "BLOB"),
+                    column);
+        }
+        if (sourceType.startsWith("FLOAT") && (scalarType.kind() == SqlType.Kind.DOUBLE || scalarType.isInteger())) {
+            // A float's shortest text denotes another double or integer than its value.
             String widenedType = sourceType.replace("FLOAT", "DOUBLE");
             return new Field("CAST(%s AS %s)".formatted(sql, widenedType), widenedType, column);
         }

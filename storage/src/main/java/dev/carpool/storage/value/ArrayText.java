@@ -6,7 +6,9 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -26,10 +28,26 @@ public final class ArrayText {
     private ArrayText() {}
 
     public static List<@Nullable Object> parse(String text, Function<String, Object> elementParser) {
-        String input = InputText.stripWhitespace(text);
         List<@Nullable Object> elements = new ArrayList<>();
+        readElements(text, element -> elements.add(element == null ? null : elementParser.apply(element)));
+        return elements;
+    }
+
+    /** Returns the text of an array with converted elements. It holds one element at a time. */
+    public static String convertElements(String text, UnaryOperator<String> converter) {
+        StringBuilder output = new StringBuilder("{");
+        readElements(text, element -> {
+            output.append(output.length() > 1 ? "," : "")
+                    .append(element == null ? "NULL" : quoteElement(converter.apply(element)));
+            ValueParser.checkCanonicalLength(output.length());
+        });
+        return output.append('}').toString();
+    }
+
+    private static void readElements(String text, Consumer<@Nullable String> consumer) {
+        String input = InputText.stripWhitespace(text);
         if (input.matches("\\{\\s*}")) {
-            return elements;
+            return;
         }
         if (input.startsWith("{{") || input.startsWith("[")) {
             throw new CarpoolException(
@@ -44,10 +62,9 @@ public final class ArrayText {
                     ? element.group(1)
                     : TRAILING_SPACE.matcher(element.group(2)).replaceAll("$1");
             boolean isNull = !isQuoted && value.equalsIgnoreCase("null");
-            elements.add(
-                    isNull ? null : elementParser.apply(ESCAPE.matcher(value).replaceAll("$1")));
+            consumer.accept(isNull ? null : ESCAPE.matcher(value).replaceAll("$1"));
             if (element.end() == body.length() && body.endsWith("}")) {
-                return elements;
+                return;
             }
         }
         throw new CarpoolException(INVALID_TEXT_REPRESENTATION, "malformed array literal: " + ValueParser.quote(text));

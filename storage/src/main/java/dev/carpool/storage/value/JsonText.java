@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
@@ -26,7 +27,15 @@ import org.jspecify.annotations.Nullable;
 public final class JsonText {
     private static final JsonFactory FACTORY = JsonFactory.builder()
             .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNameLength(ValueParser.MAX_TEXT_LENGTH)
+                    // A normalized number has up to 1,000 digits on each side of its point.
+                    .maxNumberLength(2 * ValueParser.MAX_NUMERIC_DIGITS + 2)
+                    .build())
             .build();
+    /** Sorting takes several objects for each member. */
+    private static final long MAX_UNSORTED_MEMBER_COUNT = Runtime.getRuntime().maxMemory() / 1024;
+
     private static final SqlType NUMERIC = SqlType.numeric(0, SqlType.VARIABLE_SCALE);
     private static final Comparator<String> JSONB_KEY_ORDER = Comparator.comparing(
             key -> key.getBytes(StandardCharsets.UTF_8),
@@ -58,7 +67,11 @@ public final class JsonText {
     }
 
     public static String toJsonb(String text) {
-        return parseText(text, JsonText::readNormalized);
+        return parseText(text, parser -> {
+            StringBuilder output = new StringBuilder();
+            appendNormalized(parser, output);
+            return output.toString();
+        });
     }
 
     public static Type getType(String text) {
@@ -175,20 +188,48 @@ public final class JsonText {
         return content;
     }
 
-    private static String readNormalized(JsonParser parser) throws IOException {
+    private static void appendNormalized(JsonParser parser, StringBuilder output) throws IOException {
         JsonToken token = parser.currentToken();
-        if (token == JsonToken.VALUE_STRING) {
-            return quoteString(readString(parser));
+        if (token == JsonToken.START_OBJECT) {
+            appendObject(parser, output);
+        } else if (token == JsonToken.START_ARRAY) {
+            output.append('[');
+            for (String separator = ""; !parser.nextToken().isStructEnd(); separator = ", ") {
+                appendNormalized(parser, output.append(separator));
+            }
+            output.append(']');
+        } else if (token == JsonToken.VALUE_STRING) {
+            output.append(quoteString(readString(parser)));
+        } else {
+            output.append(token.isNumeric() ? ValueParser.parse(parser.getText(), NUMERIC) : parser.getText());
         }
-        if (token.isScalarValue()) {
-            return token.isNumeric() ? ValueParser.parse(parser.getText(), NUMERIC) : parser.getText();
+        ValueParser.checkCanonicalLength(output.length());
+    }
+
+    /** An object whose keys are in order, as PostgreSQL sends them, needs no memory for its members. */
+    private static void appendObject(JsonParser parser, StringBuilder output) throws IOException {
+        int startIndex = output.length();
+        output.append('{');
+        String previousKey = null;
+        boolean isSorted = true;
+        for (long memberCount = 1; !parser.nextToken().isStructEnd(); memberCount++) {
+            String key = readKey(parser);
+            if (previousKey != null) {
+                isSorted = isSorted && JSONB_KEY_ORDER.compare(previousKey, key) < 0;
+                output.append(", ");
+            }
+            if (!isSorted && memberCount > MAX_UNSORTED_MEMBER_COUNT) {
+                throw new CarpoolException(
+                        ErrorCode.PROGRAM_LIMIT_EXCEEDED,
+                        "a jsonb object has over %d members, the limit for this node's heap"
+                                .formatted(MAX_UNSORTED_MEMBER_COUNT));
+            }
+            appendNormalized(parser, output.append(quoteString(key)).append(": "));
+            previousKey = key;
         }
-        List<Member> members = new ArrayList<>();
-        while (!parser.nextToken().isStructEnd()) {
-            members.add(new Member(readKey(parser), readNormalized(parser)));
+        output.append('}');
+        if (!isSorted) {
+            output.replace(startIndex, output.length(), formatJsonbObject(getMembers(output.substring(startIndex))));
         }
-        return token == JsonToken.START_OBJECT
-                ? formatJsonbObject(members)
-                : formatArray(members.stream().map(Member::value).toList());
     }
 }

@@ -15,7 +15,11 @@ import java.util.regex.Pattern;
 public final class ValueParser {
     public static final int MAX_TEXT_LENGTH = 16 << 20;
 
-    private static final int MAX_NUMERIC_DIGITS = 1000;
+    static final int MAX_NUMERIC_DIGITS = 1000;
+    /** No longer value fits in a row. */
+    private static final long MAX_CANONICAL_LENGTH =
+            Math.max(MAX_TEXT_LENGTH, Runtime.getRuntime().maxMemory() / 16);
+
     private static final int MAX_QUOTED_LENGTH = 80;
     private static final Pattern ZERO_FRACTION = Pattern.compile("(?<=\\d)\\.0*+\\z");
 
@@ -61,6 +65,16 @@ public final class ValueParser {
         };
     }
 
+    /** Bounds an array or jsonb value while it is written, since an element such as {@code 1e999} expands. */
+    static void checkCanonicalLength(int length) {
+        if (length > MAX_CANONICAL_LENGTH) {
+            throw new CarpoolException(
+                    ErrorCode.PROGRAM_LIMIT_EXCEEDED,
+                    "value has over %d characters in its normal form, the limit for this node's heap"
+                            .formatted(MAX_CANONICAL_LENGTH));
+        }
+    }
+
     /** Returns a value in double quotes, shortened for a message. */
     public static String quote(String text) {
         return '"' + (text.length() > MAX_QUOTED_LENGTH ? text.substring(0, MAX_QUOTED_LENGTH) + "..." : text) + '"';
@@ -73,14 +87,12 @@ public final class ValueParser {
 
     /** Unlike a column of type character(n), an element of that type is held with its padding. */
     private static String parseArray(String text, SqlType elementType) {
-        return ArrayText.format(
-                ArrayText.parse(text, element -> {
-                    String value = parse(element, elementType);
-                    return elementType.isBlankPadded()
-                            ? value + " ".repeat(elementType.precision() - value.codePointCount(0, value.length()))
-                            : value;
-                }),
-                Object::toString);
+        return ArrayText.convertElements(text, element -> {
+            String value = parse(element, elementType);
+            return elementType.isBlankPadded()
+                    ? value + " ".repeat(elementType.precision() - value.codePointCount(0, value.length()))
+                    : value;
+        });
     }
 
     private static String parseEncoded(String text, SqlType type) {

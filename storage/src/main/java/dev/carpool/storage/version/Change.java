@@ -18,7 +18,6 @@ public record Change(
         List<@Nullable String> values,
         @Nullable Unchanged unchanged) {
     private static final int OBJECT_OVERHEAD_BYTES = 48;
-    private static final int ASSUMED_UNCHANGED_VALUE_BYTES = 16 << 10;
 
     /**
      * Columns that keep the values of the row that an update replaced. If the update changed the key, the delete of that
@@ -56,7 +55,12 @@ public record Change(
     public static long estimateBytes(List<Change> changes) {
         long bytes = 0;
         for (Change change : changes) {
-            bytes += change.unchanged == null ? OBJECT_OVERHEAD_BYTES : ASSUMED_UNCHANGED_VALUE_BYTES;
+            bytes += OBJECT_OVERHEAD_BYTES;
+            if (change.unchanged != null) {
+                // The store reads these values, or the references of longer ones.
+                bytes += (long) LargeValues.MAX_INLINE_BYTES
+                        * change.unchanged.columnIndexes().size();
+            }
             for (String value : change.values) {
                 bytes += value == null ? Long.BYTES : OBJECT_OVERHEAD_BYTES + value.length();
             }

@@ -100,12 +100,11 @@ public final class ColumnFiller {
             TableSchema schema, List<ColumnSchema> columns, List<List<@Nullable String>> rows, long maxVersion) {
         VersionedTable table = tables.getTable(schema.name());
         writer.accept(connection -> {
-            StagingTable staging = new StagingTable(
-                    connection,
-                    Stream.concat(table.getKeyColumns().stream(), columns.stream())
-                            .toList());
+            List<ColumnSchema> stagedColumns = Stream.concat(table.getKeyColumns().stream(), columns.stream())
+                    .toList();
+            StagingTable staging = new StagingTable(connection, stagedColumns);
             for (List<@Nullable String> row : rows) {
-                staging.append(row);
+                staging.append(table.storeLargeValues(stagedColumns, row));
             }
             String joinSql = "FROM %s s WHERE %s AND t.%s <= %d"
                     .formatted(staging.finish(), table.getKeyJoinSql("t", "s"), VersionedTable.ADDED, maxVersion);
@@ -126,14 +125,15 @@ public final class ColumnFiller {
             String valueSql,
             String rowsSql)
             throws SQLException {
+        VersionedTable table = tables.getTable(schema.name());
         try (Statement statement = connection.createStatement()) {
             long rowCount = statement.executeLargeUpdate("UPDATE %s t SET %s %s AND %s IS DISTINCT FROM %s"
                     .formatted(
-                            tables.getTable(schema.name()).getLiveSql(),
+                            table.getLiveSql(),
                             ZeroSigns.getAssignmentSql(column, valueSql),
                             rowsSql,
-                            column.type().toIdentitySql(ZeroSigns.getValueSql("t.", column)),
-                            column.type().toIdentitySql(valueSql)));
+                            table.getIdentitySql(column, ZeroSigns.getValueSql("t.", column)),
+                            table.getIdentitySql(column, valueSql)));
             return rowCount == 0 ? state : revokeValues(state, schema.name(), column.name());
         }
     }

@@ -92,22 +92,28 @@ final class KeylessChanges {
         List<ColumnSchema> columns = table.getSchema().columns();
         String identitySql = VersionedTable.joinSql(
                 columns,
-                column -> column.type().toIdentitySql("s." + quoteIdentifier(column.name())) + " AS "
+                column -> table.getIdentitySql(column, "s." + quoteIdentifier(column.name())) + " AS "
                         + quoteIdentifier(column.name()));
         String matchSql = columns.stream()
                 .map(column -> "%s %s d.%s"
                         .formatted(
-                                column.type().toIdentitySql(ZeroSigns.getValueSql("t.", column)),
+                                table.getIdentitySql(column, ZeroSigns.getValueSql("t.", column)),
                                 column.isNullable() ? "IS NOT DISTINCT FROM" : "=",
                                 quoteIdentifier(column.name())))
                 .collect(Collectors.joining(" AND "));
-        Database.execute(
-                connection, """
+        Database.execute(connection, """
+                CREATE TEMP TABLE deleted_groups AS
+                SELECT *, row_number() OVER () AS "$group"
+                FROM (SELECT %s, list(%s) AS "$versions" FROM %s s WHERE %s = 0 GROUP BY ALL)""".formatted(identitySql, REMOVED, stagedSql, ADDED));
+        // No list may pass through the join, which would copy it for each stored copy of its row.
+        Database.execute(connection, """
                 CREATE TEMP TABLE removals AS
-                SELECT t.rowid AS row_id, d."$versions"[row_number() OVER (PARTITION BY d."$group")] AS version
-                FROM %s t JOIN (SELECT *, row_number() OVER () AS "$group" FROM (
-                    SELECT %s, list(%s) AS "$versions" FROM %s s WHERE %s = 0 GROUP BY ALL)) d ON %s;
-                DELETE FROM temp.removals WHERE version IS NULL""".formatted(table.getLiveSql(), identitySql, REMOVED, stagedSql, ADDED, matchSql));
+                SELECT row_id, version
+                FROM (SELECT t.rowid AS row_id, "$group", row_number() OVER (PARTITION BY "$group") AS copy_number
+                      FROM %s t JOIN temp.deleted_groups d ON %s)
+                JOIN (SELECT "$group", unnest("$versions") AS version, unnest(range(1, len("$versions") + 1)) AS copy_number
+                      FROM temp.deleted_groups) USING ("$group", copy_number);
+                DROP TABLE temp.deleted_groups""".formatted(table.getLiveSql(), matchSql));
         long actualCount = Database.query(connection, "SELECT count(*) FROM temp.removals", row -> row.getLong(1))
                 .getFirst();
         if (actualCount != expectedCount) {

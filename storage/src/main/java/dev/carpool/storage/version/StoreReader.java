@@ -52,6 +52,12 @@ public final class StoreReader implements AutoCloseable {
         return readTable(table, stored -> stored.getSnapshotSql(version));
     }
 
+    /** Like {@link #getSnapshotSql}, for estimates. A value that is stored outside the table has a short stand-in. */
+    public String getAbridgedSnapshotSql(String table, long version) {
+        checkReadable(version);
+        return readTable(table, stored -> new VersionedTable(stored.getSchema()).getSnapshotSql(version));
+    }
+
     /** Returns the imported rows that no commit has changed, in their stored order. Every version contains them. */
     public String getUnchangedRowsSql(String table) {
         return readTable(table, VersionedTable::getUnchangedRowsSql);

@@ -29,7 +29,7 @@ record StoreState(
      * Format 2 added the stored catalog, the column states and the digests of transactions. Format 3 added the digests of
      * requests, the columns of {@link ZeroSigns}, and the components of {@link Incarnation} after its second. Format 4
      * records that {@link EmptyRowGroupRepair} is not needed. Format 5 added the merges, format 6 the
-     * barrier's version, and format 7 the status UNKNOWN_ZONE.
+     * barrier's version, and format 7 the status UNKNOWN_ZONE and {@link LargeValues}.
      */
     static final int FORMAT_VERSION = 7;
 

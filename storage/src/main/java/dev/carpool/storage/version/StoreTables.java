@@ -7,6 +7,7 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.catalog.CatalogSnapshot;
+import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.ColumnStates;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.storage.Database;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.duckdb.DuckDBConnection;
@@ -33,13 +35,20 @@ import org.slf4j.LoggerFactory;
 final class StoreTables {
     private static final Logger LOGGER = LoggerFactory.getLogger(StoreTables.class);
 
+    /** Finding the unused files of large values scans their columns. */
+    private static final long FILE_DELETION_INTERVAL_MICROS = TimeUnit.HOURS.toMicros(1);
+
     private final Database database;
     private final StoreOptions options;
+    /** Null for the embedded source, which refuses the rows that its tables cannot hold. */
+    private final @Nullable LargeValues largeValues;
+
     private final Map<String, AtomicLong> changeCounts = new ConcurrentHashMap<>();
     private volatile StoreState state;
     private volatile Layout layout;
     private @Nullable CatalogSnapshot savedCatalog;
     private boolean hasStreamExceededMemory;
+    private long nextFileDeletionVersion;
     private volatile Consumer<Change> changeObserver = _ -> {};
 
     /** The site's tables under one catalog. */
@@ -59,6 +68,8 @@ final class StoreTables {
                 ALTER TABLE store.idempotency_keys ADD COLUMN IF NOT EXISTS changes_digest UUID;
                 ALTER TABLE store.idempotency_keys ADD COLUMN IF NOT EXISTS request_digest UUID;
                 COMMIT""");
+        largeValues =
+                isReplica ? new LargeValues(database, options.logDirectory().resolveSibling("large-values")) : null;
         state = StoreState.createUnloaded(new StoreState.Identity(options.siteId(), isReplica));
         layout = createLayout(options, options.catalog().getSnapshot());
         int storedFormatVersion =
@@ -127,6 +138,17 @@ final class StoreTables {
     /** The observer sees each change before it is applied. */
     void setChangeObserver(Consumer<Change> observer) {
         changeObserver = observer;
+    }
+
+    /** See {@link LargeValues#setDamageListener}. */
+    void setDamageListener(Consumer<String> listener) {
+        if (largeValues != null) {
+            largeValues.setDamageListener(listener);
+        }
+    }
+
+    boolean hasLargeValues(TableSchema table, ColumnSchema column) {
+        return largeValues != null && largeValues.hasReferences(table, column);
     }
 
     StoreState getState() {
@@ -215,7 +237,10 @@ final class StoreTables {
         Runnable action = () -> write(connection -> applyCommits(connection, sourcePosition, closedBound, producer));
         if (usesSpareMemory) {
             LOGGER.warn("Exceeding site.memory_limit_mib={} to apply commits; raise it", database.getMemoryLimitMib());
-            database.runWithSpareMemory(action);
+            // A replica shares its machine with the store's database, and a new copy needs less memory than a
+            // transaction.
+            database.runWithSpareMemory(
+                    state.identity().isReplica() ? 2 * database.getMemoryLimitMib() : Long.MAX_VALUE, action);
         } else {
             action.run();
         }
@@ -227,6 +252,10 @@ final class StoreTables {
      */
     void replace(TableLoader loader, CatalogSnapshot catalog, StoreState newState, List<Commit> unappliedCommits) {
         loader.checkInputs();
+        if (largeValues != null) {
+            // A replica is fenced until its copy is complete, and a file may be damaged.
+            largeValues.deleteUnusedFiles(List.of());
+        }
         Layout nextLayout = createLayout(options, catalog);
         write(catalog, connection -> {
             IdempotencyKeys.insertKeys(connection, unappliedCommits);
@@ -279,6 +308,10 @@ final class StoreTables {
             IdempotencyKeys.purgeKeys(connection, wallVersion, options.idempotencyKeyCount());
             return state.withOldestVersion(oldestVersion);
         });
+        if (largeValues != null && wallVersion >= nextFileDeletionVersion) {
+            nextFileDeletionVersion = wallVersion + FILE_DELETION_INTERVAL_MICROS;
+            largeValues.deleteUnusedFiles(getTables());
+        }
     }
 
     private StoreState applyCommits(
@@ -305,6 +338,9 @@ final class StoreTables {
         try {
             state = database.callInTransaction(connection -> {
                 StoreState newState = body.apply(connection);
+                if (largeValues != null) {
+                    largeValues.prepareCommit(connection);
+                }
                 if (!catalog.equals(savedCatalog)) {
                     StoredCatalog.save(connection, catalog);
                 }
@@ -312,16 +348,19 @@ final class StoreTables {
                 return newState;
             });
             savedCatalog = catalog;
+            if (largeValues != null) {
+                largeValues.confirmCommit();
+            }
         } catch (RuntimeException e) {
             layout.writers.values().forEach(TableWriter::reset);
             throw e;
         }
     }
 
-    private static Layout createLayout(StoreOptions options, CatalogSnapshot catalog) {
+    private Layout createLayout(StoreOptions options, CatalogSnapshot catalog) {
         Layout created = new Layout(catalog, new LinkedHashMap<>(), new HashMap<>());
         for (TableSchema schema : options.withCatalog(catalog).getTables()) {
-            VersionedTable table = new VersionedTable(schema);
+            VersionedTable table = new VersionedTable(schema, largeValues);
             created.tables.put(schema.name(), table);
             created.writers.put(schema.name(), new TableWriter(table));
         }

@@ -81,11 +81,13 @@ final class TableWriter {
         if (changes.isEmpty()) {
             return;
         }
+        List<VersionedChange> storedChanges =
+                changes.stream().map(this::storeLargeValues).toList();
         if (table.getKeyColumns().isEmpty()) {
-            KeylessChanges.apply(connection, table, changes);
+            KeylessChanges.apply(connection, table, storedChanges);
             return;
         }
-        List<VersionedChange> completeChanges = UnchangedValues.fill(connection, table, changes);
+        List<VersionedChange> completeChanges = UnchangedValues.fill(connection, table, storedChanges);
         StagingTable staging = new StagingTable(connection, stagedColumns);
         long sequence = 0;
         for (VersionedChange entry : completeChanges) {
@@ -94,6 +96,17 @@ final class TableWriter {
         }
         mergeByKey(connection, staging.finish(), findLookupFilter(connection, changes));
         staging.drop();
+    }
+
+    private VersionedChange storeLargeValues(VersionedChange entry) {
+        Change change = entry.change();
+        return new VersionedChange(
+                entry.version(),
+                new Change(
+                        change.table(),
+                        change.operation(),
+                        table.storeLargeValues(table.getSchema().columns(), change.values()),
+                        change.unchanged()));
     }
 
     /** Each change ends the previous image of its key. An image that ends in its own version was never visible. */

@@ -76,7 +76,12 @@ final class UnchangedValues {
                         staging.finish(),
                         table.getKeyJoinSql("t", "s"));
         Map<List<@Nullable String>, List<@Nullable String>> rowsByKey = new HashMap<>();
-        Database.query(connection, sql, row -> Map.entry(keys.get(row.getInt(1)), Database.getTexts(row, 2)))
+        // A row of an earlier release has its long values in the table. Only one such row is on the heap at a time.
+        Database.query(
+                        connection,
+                        sql,
+                        row -> Map.entry(
+                                keys.get(row.getInt(1)), table.storeLargeValues(columns, Database.getTexts(row, 2))))
                 .forEach(entry -> rowsByKey.put(entry.getKey(), entry.getValue()));
         staging.drop();
         return rowsByKey;

@@ -3,6 +3,7 @@ package dev.carpool.storage.version;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.CatalogSnapshot;
+import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.ColumnStates;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.statistics.TableStatistics;
@@ -62,6 +63,8 @@ public final class VersionedStore implements AutoCloseable {
         LogRecovery recovery = LogRecovery.replayLog(options.logDirectory(), tables, options.writes());
         CommitLog log = recovery.log();
         this.writer = new StoreWriter(options, tables, queue, keys, recovery, marker, readers);
+        // The fence needs the write lock, whose holder may be waiting for the thread that has found the damage.
+        tables.setDamageListener(reason -> Thread.ofPlatform().daemon().start(() -> fence(reason)));
         this.largeRowLimit = new LargeRowLimit(database, writer::flush);
         AddedTables addedTables = new AddedTables(tables);
         this.verifier = new HistoryVerifier(tables, queue, writer, this::notifyIncarnationListeners);
@@ -186,6 +189,11 @@ public final class VersionedStore implements AutoCloseable {
     public void checkReadable(Map<String, ? extends Collection<String>> columnsByTable, long version) {
         getCatalog().checkCurrent(columnsByTable);
         getColumnStates().checkReadable(getCatalog(), options.siteId(), columnsByTable, version);
+    }
+
+    /** Returns whether a column has had a value that is stored outside its table, and so is expensive to read. */
+    public boolean hasLargeValues(TableSchema table, ColumnSchema column) {
+        return tables.hasLargeValues(table, column);
     }
 
     public ColumnFiller createColumnFiller() {

@@ -16,6 +16,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The layout of one table in DuckDB. {@code live.<table>} holds the current rows, each with the version that added it.
@@ -31,16 +32,26 @@ public final class VersionedTable {
     /** Bounds the hash table of the duplicate check. */
     private static final long ROWS_PER_DUPLICATE_CHECK = 8_000_000;
 
+    /** The 122,880 rows that a sort holds in memory together take 60 MiB at this width. */
+    private static final int MAX_NARROW_ROW_BYTES = 512;
+
+    private static final long MAX_SORTED_WIDE_BYTES = 64 << 20;
+
     private final TableSchema schema;
     private final String columnsSql;
-    private final String valuesSql;
+    private final @Nullable LargeValues largeValues;
     private final String liveSql;
     private final String historySql;
 
+    /** Its values are as they are stored, also those that {@link LargeValues} has replaced by references. */
     VersionedTable(TableSchema schema) {
+        this(schema, null);
+    }
+
+    VersionedTable(TableSchema schema, @Nullable LargeValues largeValues) {
         this.schema = schema;
         this.columnsSql = joinSql(schema.columns(), column -> quoteIdentifier(column.name()));
-        this.valuesSql = ZeroSigns.getValuesSql(schema.columns());
+        this.largeValues = largeValues;
         this.liveSql = "live." + quoteIdentifier(schema.name());
         this.historySql = "history." + quoteIdentifier(schema.name());
     }
@@ -49,13 +60,27 @@ public final class VersionedTable {
         return schema;
     }
 
-    /** Inserts the rows of a relation with the table's columns, sorted by date, or else by key, so that zone maps prune. */
+    /** Returns the values of some columns as they are to be stored. Call it within the transaction that stores them. */
+    public List<@Nullable String> storeLargeValues(List<ColumnSchema> columns, List<@Nullable String> values) {
+        return largeValues == null ? values : largeValues.storeValues(schema, columns, values);
+    }
+
+    /** Returns what is equal exactly for identical values of a column, given their stored form. */
+    String getIdentitySql(ColumnSchema column, String storedSql) {
+        return column.type()
+                .toIdentitySql(largeValues == null ? storedSql : largeValues.getIdentitySql(schema, column, storedSql));
+    }
+
+    /** Inserts the rows of a relation with the table's columns, sorted by date, or else by key, so that zone maps prune.
+     * Many wide rows keep their order. */
     public void insertInitialRows(Connection connection, String relationSql) throws SQLException {
         List<ColumnSchema> order = Stream.concat(schema.findDateSource().stream(), getKeyColumns().stream())
                 .filter(column -> !column.name().equals(schema.siteColumn()))
                 .distinct()
                 .toList();
-        String orderBy = order.isEmpty() || isSorted(connection, relationSql, order.getFirst())
+        String orderBy = order.isEmpty()
+                        || isSorted(connection, relationSql, order.getFirst())
+                        || hasManyWideRows(connection, relationSql)
                 ? ""
                 : " ORDER BY " + joinSql(order, column -> column.type().toSortKeySql(quoteIdentifier(column.name())));
         RowInserts.insertRows(
@@ -233,6 +258,16 @@ public final class VersionedTable {
         return Database.query(connection, sql, _ -> true).isEmpty();
     }
 
+    private boolean hasManyWideRows(Connection connection, String relationSql) throws SQLException {
+        String widthSql = schema.columns().stream()
+                .filter(column -> column.type().getDuckDbType().equals("VARCHAR"))
+                .map(column -> " + coalesce(strlen(%s), 0)".formatted(quoteIdentifier(column.name())))
+                .collect(Collectors.joining("", "0", ""));
+        String sql = "SELECT sum(width) FROM (SELECT %s AS width FROM %s) WHERE width > %d"
+                .formatted(widthSql, relationSql, MAX_NARROW_ROW_BYTES);
+        return Database.query(connection, sql, row -> row.getLong(1)).getFirst() > MAX_SORTED_WIDE_BYTES;
+    }
+
     /** Splits a large table into ranges of its leading key, so that each range is checked in memory. */
     private List<String> getKeyRangeFilters(Connection connection) throws SQLException {
         long rowCount = Database.query(connection, "SELECT count(*) FROM " + liveSql, row -> row.getLong(1))
@@ -259,6 +294,11 @@ public final class VersionedTable {
     }
 
     private String selectSql(String extraColumnsSql, String tableSql, String conditionSql) {
+        String valuesSql = joinSql(schema.columns(), column -> {
+            String storedSql = ZeroSigns.getValueSql("", column);
+            return (largeValues == null ? storedSql : largeValues.getValueSql(schema, column, storedSql)) + " AS "
+                    + quoteIdentifier(column.name());
+        });
         return "SELECT " + valuesSql + extraColumnsSql + " FROM " + tableSql + " WHERE " + conditionSql;
     }
 

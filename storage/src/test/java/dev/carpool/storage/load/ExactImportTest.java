@@ -301,6 +301,18 @@ class ExactImportTest {
         assertThat(importValues("id int, v " + type)).hasSize(1);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            [CAST(123456792 AS FLOAT)]                  | int[] | {123456792}
+            UUID '00000000-0000-0000-0000-0000000000ab' | bytea | \\x000000000000000000000000000000ab
+            """)
+    void convertsTheValueOfAParquetFieldAndNotItsText(String valueSql, String type, String expected)
+            throws IOException {
+        writeParquet("SELECT 1 AS id, %s AS v".formatted(valueSql));
+
+        assertThat(importValues("id int, v " + type)).containsExactly(expected);
+    }
+
     @Test
     void readsIntervalWhoseLogicalTypeIsUnknown() throws IOException {
         writeParquet("SELECT 1 AS id, INTERVAL '1 month 2 days 3 seconds' AS v");

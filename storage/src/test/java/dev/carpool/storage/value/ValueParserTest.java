@@ -148,6 +148,29 @@ class ValueParserTest {
         assertThatThrownBy(() -> ValueParser.parse(text, column.type())).isInstanceOf(CarpoolException.class);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            jsonb     | [%s0]
+            numeric[] | {%s0}
+            """)
+    void refusesAValueThatExpandsBeyondARow(String typeName, String format) {
+        long elementCount =
+                Math.max(ValueParser.MAX_TEXT_LENGTH, Runtime.getRuntime().maxMemory() / 16) / 900 + 1;
+        String text = format.formatted("1e-900,".repeat(Math.toIntExact(elementCount)));
+
+        assertFails(
+                ErrorCode.PROGRAM_LIMIT_EXCEEDED, "normal form", () -> ValueParser.parse(text, parseType(typeName)));
+    }
+
+    @Test
+    void normalizesJsonbWithLongKeysAndNumbers() {
+        String key = "k".repeat(60_000);
+
+        assertThat(ValueParser.parse(
+                        "{\"%s\":1e-1000,\"b\":{\"y\":1,\"x\":[1,{}],\"y\":2}}".formatted(key), SqlType.JSONB))
+                .isEqualTo("{\"b\": {\"x\": [1, {}], \"y\": 2}, \"%s\": 0.%s1}".formatted(key, "0".repeat(999)));
+    }
+
     @Test
     void refusesValuesThatCannotBeStored() {
         assertFails(ErrorCode.FEATURE_NOT_SUPPORTED, "NaN", () -> ValueParser.parse("NaN", parseType("numeric")));

@@ -10,22 +10,23 @@ import java.util.Map;
  */
 final class BodyBudget {
     private static final int MAX_BODY_COUNT_PER_USER = 6;
-    private static final int MAX_BODY_COUNT = 7;
-    private static final int MAX_BODY_COUNT_FOR_OPERATORS = 8;
+    /** The handlers need several times the size of a body, and the node's other work continues meanwhile. */
+    private static final int HEAP_DIVISOR = 8;
 
     private final long maxBodyBytes;
+    private final long maxUserBytes;
     private final Map<String, Long> byteCountsByUser = new HashMap<>();
     private long totalByteCount;
 
-    BodyBudget(long maxBodyBytes) {
+    BodyBudget(long maxBodyBytes, long heapBytes) {
         this.maxBodyBytes = maxBodyBytes;
+        this.maxUserBytes = Math.clamp(heapBytes / HEAP_DIVISOR, maxBodyBytes, MAX_BODY_COUNT_PER_USER * maxBodyBytes);
     }
 
     synchronized boolean tryReserve(User user, long byteCount) {
-        int maxBodyCount = user.role() == User.UserRole.OPERATOR ? MAX_BODY_COUNT_FOR_OPERATORS : MAX_BODY_COUNT;
-        if (totalByteCount + byteCount > maxBodyCount * maxBodyBytes
-                || byteCountsByUser.getOrDefault(user.name(), 0L) + byteCount
-                        > MAX_BODY_COUNT_PER_USER * maxBodyBytes) {
+        long maxTotalBytes = maxUserBytes + (user.role() == User.UserRole.OPERATOR ? 2 : 1) * maxBodyBytes;
+        if (totalByteCount + byteCount > maxTotalBytes
+                || byteCountsByUser.getOrDefault(user.name(), 0L) + byteCount > maxUserBytes) {
             return false;
         }
         addBytes(user, byteCount);

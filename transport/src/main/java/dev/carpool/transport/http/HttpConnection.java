@@ -9,6 +9,7 @@ import dev.carpool.transport.TcpListener;
 import dev.carpool.transport.security.LiveUsers;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -23,7 +24,6 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.timeout.IdleState;
 import io.netty.handler.timeout.IdleStateEvent;
-import java.io.ByteArrayOutputStream;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -71,7 +71,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     /** One request, from its headers until its response is written. */
     private static final class Exchange {
         Function<byte[], HttpResponse> action = _ -> HttpResponse.json(500, Map.of());
-        ByteArrayOutputStream body = new ByteArrayOutputStream(0);
+        ByteBuf body = Unpooled.EMPTY_BUFFER;
         IntConsumer statusListener = _ -> {};
 
         /** The user to whom the body is charged; null if the body is discarded. */
@@ -174,6 +174,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             exchange.userName = user == null ? "" : user.name();
             exchange.isAuthorized = user != null;
             exchange.bodyOwner = isRead || access == Access.PUBLIC ? null : user;
+            if (exchange.bodyOwner != null) {
+                // The buffer grows to exactly a declared length, so that the handler gets its array without a copy.
+                exchange.body = Unpooled.buffer(0, HttpUtil.getContentLength(head, shared.maxBodyBytes()));
+            }
             exchange.action = body -> {
                 while (true) {
                     Client current = authenticateClient(authorization, access);
@@ -257,12 +261,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             refuseRequest(exchange, createUnauthorizedResponse());
             return;
         }
-        if ((long) exchange.body.size() + length > shared.maxBodyBytes()) {
+        if ((long) exchange.body.readableBytes() + length > shared.maxBodyBytes()) {
             refuseLargeBody(exchange);
             return;
         }
         if (shared.bodyBudget().tryReserve(owner, length)) {
-            exchange.body.writeBytes(ByteBufUtil.getBytes(content));
+            exchange.body.writeBytes(content);
         } else {
             refuseRequest(
                     exchange,
@@ -292,10 +296,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private void releaseBody(Exchange exchange) {
         if (exchange.bodyOwner != null) {
-            shared.bodyBudget().release(exchange.bodyOwner, exchange.body.size());
+            shared.bodyBudget().release(exchange.bodyOwner, exchange.body.readableBytes());
             exchange.bodyOwner = null;
         }
-        exchange.body = new ByteArrayOutputStream(0);
+        exchange.body = Unpooled.EMPTY_BUFFER;
     }
 
     private void finishRequest(ChannelHandlerContext context, Exchange exchange) {
@@ -312,7 +316,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         EventLoops.VIRTUAL_THREADS.execute(() -> {
             ChannelFuture written;
             try {
-                written = writeResponse(context, exchange, exchange.action.apply(exchange.body.toByteArray()));
+                byte[] body = ByteBufUtil.getBytes(exchange.body, 0, exchange.body.readableBytes(), false);
+                written = writeResponse(context, exchange, exchange.action.apply(body));
             } catch (Throwable e) {
                 LOG.error("Cannot create an HTTP response", e);
                 written = context.newFailedFuture(e);

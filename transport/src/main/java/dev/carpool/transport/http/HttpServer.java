@@ -54,7 +54,7 @@ public final class HttpServer implements AutoCloseable {
                 users,
                 config.siteId(),
                 maxBodyBytes,
-                new BodyBudget(maxBodyBytes),
+                new BodyBudget(maxBodyBytes, Runtime.getRuntime().maxMemory()),
                 new ResponseBudget(maxResponseBytes, System::nanoTime));
         return new HttpServer(TcpListener.bind(
                 config.role(), config.listenHost(), config.httpPort(), connectionLimit, channel -> {
