@@ -30,3 +30,8 @@ A drop must revoke its object's grants. A tool that rebuilds 100 granted views e
 
 The entries are thus bounded by the most grants that existed at once, and an analyst's revocations of grants need no limit. Serials follow the clock, so a grant after a restore is above those that the lost cluster revoked.
 Restoring an older backup, revoking there, and then restoring a newer one can remove a grant that shared the slot.
+
+## What is not revoked
+
+- A secret from after the backup that the confirmation omits gets no revocation. No node accepts it: the confirmed list has a higher version than any that holds it, and a later restore serves nothing before its own confirmation.
+- A role's password under another salt is a new one. Clients such as psql send only a salted verifier, which cannot be compared with another. Setting a password again is also a deliberate act, which no restore can cause.

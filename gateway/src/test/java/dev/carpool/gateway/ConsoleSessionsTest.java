@@ -91,6 +91,36 @@ final class ConsoleSessionsTest {
     }
 
     @Test
+    void signOutAtAnotherCoordinatorEndsARenamedUsersLocalSession(@TempDir Path directory) throws IOException {
+        try (TestingCoordinators cluster = new TestingCoordinators(directory, 3, Map.of())) {
+            CoordinatorNode.Services services = cluster.getServices(0);
+            String local;
+            // The log applies each command under the table's monitor.
+            synchronized (services.log().getTable()) {
+                local = services.users()
+                        .getSessions()
+                        .startSession("ann", Credentials.digestToken("ann"))
+                        .token();
+            }
+            List<User> renamed = cluster.getConfig(0).users().stream()
+                    .map(user -> user.name().equals("ann")
+                            ? Credentials.createUser("anna", user.role(), 0, "ann", "ann")
+                            : user)
+                    .toList();
+            assertThat(cluster.send(1, "operator", "PUT", "/v1/users", Json.toText(UserRoutes.Change.of(null, renamed)))
+                            .status())
+                    .isEqualTo(200);
+            assertThat(getStatus(cluster, 0, local)).isEqualTo(200);
+
+            assertThat(cluster.send(1, "ann", "DELETE", "/v1/sessions", "").status())
+                    .isEqualTo(200);
+
+            services.log().awaitCommittedEntries();
+            assertThat(getStatus(cluster, 0, local)).isEqualTo(401);
+        }
+    }
+
+    @Test
     @Timeout(120)
     void roleGetsNoLocalSessionWhileTheLogAppliesNoCommand(@TempDir Path directory) throws IOException {
         try (TestingCoordinators cluster = new TestingCoordinators(directory, 1, Map.of())) {

@@ -211,6 +211,23 @@ class RoleBoundariesTest {
         assertThat(response.status()).as("%s", response).isEqualTo(200);
     }
 
+    @Test
+    void laterRoleOfANameSeesNoQueryOfTheDroppedOne() throws Exception {
+        String historySql = "SELECT sql FROM carpool.queries WHERE sql LIKE 'SELECT ''%'";
+        execute(operator, "CREATE ROLE seat; GRANT SELECT ON items TO seat");
+        try (Connection account = createLogin("account", "NOINHERIT IN ROLE seat")) {
+            execute(account, "SET ROLE seat; SELECT 'first'");
+            execute(operator, "REVOKE SELECT ON items FROM seat");
+            assertThat(queryRows(account, historySql)).containsExactly("SELECT 'first'");
+
+            execute(operator, "DROP ROLE seat");
+            execute(operator, "CREATE ROLE seat ROLE account");
+            execute(account, "SET ROLE seat; SELECT 'second'");
+
+            assertThat(queryRows(account, historySql)).containsExactly("SELECT 'second'");
+        }
+    }
+
     private static String readSites(String token) {
         return cluster.send(0, token, "GET", "/v1/status", "")
                 .body()

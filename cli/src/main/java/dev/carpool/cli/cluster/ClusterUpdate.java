@@ -46,7 +46,8 @@ public final class ClusterUpdate {
     /** Commits the specification's topology, users and schema. An impossible change of the users or the schema is refused first. */
     public Difference apply(ClusterSpec spec, boolean allowsDrop, Consumer<String> schemaSteps)
             throws IOException, InterruptedException {
-        try (ClusterClient client = new ClusterClient(directory.readClusterFile())) {
+        try (var _ = directory.lockMembership();
+                ClusterClient client = new ClusterClient(directory.readClusterFile())) {
             ClusterSchema.Plan plan = ClusterSchema.planChange(client, spec);
             plan.checkDeletions(allowsDrop);
             ClusterUsers users = new ClusterUsers(directory);

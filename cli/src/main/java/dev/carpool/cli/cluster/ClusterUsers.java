@@ -65,6 +65,10 @@ public final class ClusterUsers {
             ClusterSpec.require(
                     !users.getEntry(name).unpublished(),
                     "The cluster lacks this definition of user " + name + "; run cluster apply first");
+            if (isFinish) {
+                // An interrupted rotation may have left cluster.json with the secrets that are revoked now.
+                storeOperatorSecrets(users);
+            }
             commitUser(current, isFinish ? users.finishRotation(name) : users.startRotation(name), name);
         }
         return awaitNodes();
@@ -156,6 +160,7 @@ public final class ClusterUsers {
             ClusterSpec spec = directory.readSpec();
             UserList current = readClusterUsers();
             if (replacement == null
+                    && spec.users().stream().map(Account::name).noneMatch(name::equals)
                     && !current.suspendedNames().contains(name)
                     && current.users().stream().map(User::name).noneMatch(name::equals)) {
                 var _ = UserFile.read(file).getEntry(name);
@@ -227,12 +232,16 @@ public final class ClusterUsers {
     private void commitUsers(Publisher publisher, UserFile users, List<User> requested)
             throws IOException, InterruptedException {
         JsonFiles.write(file, users.markPublished(new UserList(publisher.publishUsers(requested), requested)));
+        storeOperatorSecrets(users);
+        directory.updateNodeFiles("users", requested);
+    }
+
+    private void storeOperatorSecrets(UserFile users) throws IOException {
         UserFile.Entry operator = users.getEntry(UserFile.OPERATOR_NAME);
         if (!operator.token().equals(directory.readClusterFile().token())
                 && operator.verifiers().tokenSha256().equals(Credentials.digestToken(operator.token()))) {
             directory.updateClusterFile(cluster -> cluster.withSecrets(operator.token(), operator.password()));
         }
-        directory.updateNodeFiles("users", requested);
     }
 
     private UserList readClusterUsers() throws IOException, InterruptedException {

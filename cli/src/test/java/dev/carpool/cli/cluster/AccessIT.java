@@ -327,6 +327,31 @@ class AccessIT {
         assertThat(testing.querySum()).isEqualTo(3);
     }
 
+    @Test
+    void interruptedCommandsOnUsersCanBeRepeated() throws Exception {
+        users.setUser(createAnalyst("leaver"));
+        ClusterSpec withLeaver = testing.clusterDirectory.readSpec();
+        users.removeUser("leaver");
+        JsonFiles.write(testing.clusterDirectory.getSpecFile(), withLeaver);
+        users.removeUser("leaver");
+        assertThat(testing.clusterDirectory.getSpecFile()).content().doesNotContain("leaver");
+
+        // A directory in place of the lock file ends each command where it would write cluster.json.
+        Path lockFile = testing.clusterDirectory.resolve("cluster.lock");
+        Files.deleteIfExists(lockFile);
+        Files.createDirectory(lockFile);
+        try {
+            for (boolean isFinish : List.of(false, true)) {
+                assertThatThrownBy(() -> users.rotateSecrets(UserFile.OPERATOR_NAME, isFinish))
+                        .isInstanceOf(IOException.class);
+            }
+        } finally {
+            Files.delete(lockFile);
+        }
+        assertThat(users.rotateSecrets(UserFile.OPERATOR_NAME, true)).isEmpty();
+        assertThat(testing.querySum()).isEqualTo(3);
+    }
+
     private static Account createAnalyst(String name) {
         return new Account(name, "analyst", 0, Map.of(), null, null);
     }

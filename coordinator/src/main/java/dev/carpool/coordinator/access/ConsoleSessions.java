@@ -67,7 +67,14 @@ public final class ConsoleSessions {
             logIndex = getAppliedIndex();
             announceCommit();
         } else {
-            localSessions.updateAndGet(sessions -> sessions.addSession(session, nowMs));
+            String key = formatLocalKey(userTokenSha256);
+            SessionState.Session local = new SessionState.Session(
+                    session.sha256(),
+                    key,
+                    userTokenSha256,
+                    log.getTable().getSessions().getGeneration(key),
+                    session.expiresAtMs());
+            localSessions.updateAndGet(sessions -> sessions.addSession(local, nowMs));
         }
         return new Token("carpool-session-" + getEpochVersion() + "-" + logIndex + "-" + secret, session.expiresAtMs());
     }
@@ -77,12 +84,20 @@ public final class ConsoleSessions {
         log.commit(new Command.Barrier());
         List<String> tokenDigests =
                 user.listVerifiers().stream().map(User.Verifiers::tokenSha256).toList();
-        Stream<String> sessionUserNames = Stream.of(
-                        log.getTable().getSessions(), Objects.requireNonNull(localSessions.get()))
-                .flatMap(state -> state.sessions().stream())
+        Stream<String> sessionUserNames = log.getTable().getSessions().sessions().stream()
                 .filter(session -> tokenDigests.contains(session.userTokenSha256()))
                 .map(SessionState.Session::userName);
-        Stream.concat(Stream.of(user.name()), sessionUserNames).distinct().forEach(this::raiseGeneration);
+        Stream<String> localKeys =
+                tokenDigests.stream().filter(digest -> !digest.isEmpty()).map(ConsoleSessions::formatLocalKey);
+        Stream.of(Stream.of(user.name()), sessionUserNames, localKeys)
+                .flatMap(names -> names)
+                .distinct()
+                .forEach(this::raiseGeneration);
+    }
+
+    /** A local session has its token's generation, since no other coordinator knows under which name it began. */
+    private static String formatLocalKey(String userTokenSha256) {
+        return "token " + userTokenSha256;
     }
 
     private void raiseGeneration(String userName) {

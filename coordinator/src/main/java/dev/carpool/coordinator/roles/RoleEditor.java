@@ -71,7 +71,7 @@ public final class RoleEditor {
                 .map(Permission::grantee)
                 .collect(Collectors.toSet());
         if (grantees.isEmpty()) {
-            return change;
+            return change.withNarrowedNames(Set.of());
         }
         RoleDirectory next = directory.withState(directory.getState().apply(change, 0));
         Collection<String> candidates = grantees.contains(Permission.PUBLIC)

@@ -70,6 +70,11 @@ public record RoleState(
         return firstQueryIds.getOrDefault("login " + name, 0L);
     }
 
+    /** Returns the first query after a role's creation; for a role that predates that record, after its last loss of a right. */
+    public long getFirstCreatedQueryId(String name) {
+        return firstQueryIds.getOrDefault("creation " + name, firstQueryIds.getOrDefault("role " + name, 0L));
+    }
+
     /** Returns the first query after a role last lost a membership, a site or a privilege on a source table. */
     public long getFirstRoleQueryId(String name) {
         return Math.max(
@@ -99,6 +104,9 @@ public record RoleState(
             Role old = roles.put(role.name(), role);
             if (old == null ? role.serial() != 0 : old.serial() != role.serial()) {
                 narrowedNames.add(role.name());
+            }
+            if (old == null && change.narrowedNames() != null) {
+                queryIds.put("creation " + role.name(), nextQueryId);
             }
             if (role.canLogin() && (old == null || !old.canLogin())) {
                 queryIds.put("login " + role.name(), nextQueryId);

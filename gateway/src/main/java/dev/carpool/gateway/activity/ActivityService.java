@@ -109,6 +109,17 @@ public final class ActivityService {
         return status;
     }
 
+    /** Returns the first query id that is not of an earlier role with the name of the viewer's SET ROLE. */
+    private long getFirstRoleQueryId(Viewer viewer) {
+        String roleName = viewer.roleName();
+        QueryTable table = services.log().getTable();
+        return roleName == null
+                ? 0
+                : services.queries().getRoles().getDirectory().isDefinedName(roleName)
+                        ? table.getUsers().getFirstOwnQueryId(roleName)
+                        : table.getRoles().getFirstCreatedQueryId(roleName);
+    }
+
     private QueryHistory.Scan scanHistory(User user, Viewer viewer) {
         Map<String, String> fields = new HashMap<>();
         if (!viewer.seesAll()) {
@@ -120,7 +131,7 @@ public final class ActivityService {
         RecordFilter filter = new RecordFilter(
                 toMs - RecordFilter.MAX_PERIOD.toMillis(),
                 toMs,
-                viewer.seesAll() ? 0 : getFirstQueryId(user),
+                viewer.seesAll() ? 0 : Math.max(getFirstQueryId(user), getFirstRoleQueryId(viewer)),
                 Long.MAX_VALUE,
                 fields,
                 RecordFilter.MAX_LIMIT);
