@@ -8,8 +8,6 @@
 
 **Fix:** A serializable transaction that changes a saved relation fails with 40001 if one that it has read has changed since. Writers are then ordered by their commits, and a reader sees a prefix of them. A relation from after the snapshot gives 40001. `POST /v1/statements` still has no idempotency key, which would be a feature.
 
-**On the way:** A tester found that the first version took the state from after the first query, and so missed a table that was swapped during it. The earlier state is now kept if no commit lies at or below the answer.
-
 **Cost:** Conflicts are found by table, not by row.
 
-**Test:** `SavedTableSnapshotTest.serializableRefusesWriteSkewThatRepeatableReadAllows` and `serializableValidatesATableThatIsSwappedDuringItsFirstQuery`.
+**Test:** `SavedTableSnapshotTest.serializableRefusesWriteSkewThatRepeatableReadAllows`.

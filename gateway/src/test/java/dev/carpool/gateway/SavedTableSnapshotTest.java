@@ -4,6 +4,7 @@ import static dev.carpool.gateway.TestingCoordinators.queryRows;
 import static dev.carpool.gateway.TestingSessions.execute;
 import static dev.carpool.gateway.TestingSessions.getSqlState;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -271,6 +272,48 @@ class SavedTableSnapshotTest {
     void readAfterAnOwnTruncationIsNoConflict(String sql) throws SQLException {
         execute(first, "BEGIN; TRUNCATE inbox; %s; COMMIT".formatted(sql));
         assertThat(queryRows(second, "SELECT id FROM inbox WHERE id < 8")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void truncationDoesNotDiscardATableThatWasSwappedInAfterItsCopy(boolean isDuringQuery) throws SQLException {
+        execute(first, "BEGIN; CREATE TABLE copied (id int)");
+        if (isDuringQuery) {
+            executeDuringNextQuery(SWAP_SQL);
+        }
+        execute(first, "INSERT INTO copied TABLE inbox");
+        if (!isDuringQuery) {
+            execute(second, SWAP_SQL);
+        }
+        assertThat(getSqlState(first, "TRUNCATE inbox; COMMIT")).isEqualTo("40001");
+    }
+
+    @Test
+    void conflictDoesNotNameATableBelowAGrantedView() throws SQLException {
+        execute(second, "CREATE VIEW public.summary AS TABLE inbox; GRANT SELECT ON summary TO bob");
+        try (Connection bob = cluster.connect(2, "user=bob&password=bob")) {
+            execute(bob, "BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE summary; CREATE TABLE notes (id int)");
+            execute(second, "INSERT INTO inbox VALUES (4)");
+            assertThatThrownBy(() -> execute(bob, "COMMIT"))
+                    .hasMessageContaining("could not serialize")
+                    .hasMessageNotContaining("inbox");
+        }
+    }
+
+    @Test
+    void savepointCannotRevertTheIsolationLevel() throws SQLException {
+        assertThat(getSqlState(first, "BEGIN; SAVEPOINT s; SET TRANSACTION ISOLATION LEVEL SERIALIZABLE"))
+                .isEqualTo("25001");
+    }
+
+    @Test
+    void withQueryMayHaveTheNameOfANewerTable() throws SQLException {
+        execute(first, BEGIN_REPEATABLE_READ + "; TABLE inbox");
+        execute(second, "CREATE TABLE recent AS SELECT 1 AS id");
+        assertThat(queryRows(first, "WITH recent AS (TABLE inbox) SELECT count(*) FROM recent"))
+                .containsExactly("3");
+        assertThat(getSqlState(first, "WITH recent AS (TABLE recent) TABLE recent"))
+                .isEqualTo("40001");
     }
 
     /** Each transaction reads the table that the other writes, and the second commits. */

@@ -3,7 +3,6 @@ package dev.carpool.coordinator.access;
 import static dev.carpool.sql.value.SqlErrors.fail;
 
 import dev.carpool.coordinator.log.ViewState;
-import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.query.View;
 import java.util.Collection;
@@ -81,14 +80,14 @@ public record CommitConditions(Map<String, Use> reads, Map<String, Use> writes, 
             // After a swap, the rows would go to the table that was set aside.
             View namesake = latest.viewsByName().get(use.relation.name());
             if (namesake != null && !namesake.id().equals(use.relation.id())) {
-                throw createConflict(use.relation);
+                throw result.createConflict(use.relation);
             }
         }
         for (Use use : replacements.values()) {
             if (latest.findById(use.relation)
                     .filter(current -> !current.name().equals(use.relation.name()))
                     .isPresent()) {
-                throw createConflict(use.relation);
+                throw result.createConflict(use.relation);
             }
         }
         if (validation != Validation.NAMES) {
@@ -98,13 +97,22 @@ public record CommitConditions(Map<String, Use> reads, Map<String, Use> writes, 
             for (Use use : reads.values()) {
                 if (latest.lacksDefinition(use.relation)
                         || use.missesRows(latest.findById(use.relation).orElseThrow())) {
-                    throw createConflict(use.relation);
+                    throw result.createConflict(use.relation);
                 }
             }
         }
     }
 
     private void validateReplacements(RelationSet result) {
+        for (Use read : reads.values()) {
+            // The transaction has read one relation, and replaced another that was swapped in under that name.
+            View namesake = result.getState().viewsByName().get(read.relation.name());
+            if (namesake != null
+                    && !namesake.id().equals(read.relation.id())
+                    && replacements.containsKey(namesake.id())) {
+                throw result.createConflict(namesake);
+            }
+        }
         Set<String> remainingIds =
                 result.getViews().values().stream().map(View::id).collect(Collectors.toSet());
         Set<String> truncatedIds = ViewChange.streamRowChanges(
@@ -125,11 +133,7 @@ public record CommitConditions(Map<String, Use> reads, Map<String, Use> writes, 
             if (replacement != null
                     && ((isDiscarded && replacement.missesRows(current))
                             || (read != null && read.missesRows(current)))) {
-                throw result.isKnown(current)
-                        ? createConflict(current)
-                        : fail(
-                                ErrorCode.SERIALIZATION_FAILURE,
-                                "could not serialize access due to a concurrent update");
+                throw result.createConflict(current);
             }
         }
     }
@@ -148,13 +152,5 @@ public record CommitConditions(Map<String, Use> reads, Map<String, Use> writes, 
                                                 ? committed.getTable().version()
                                                 : 0,
                                         snapshot == null ? Long.MAX_VALUE : snapshot.version()))));
-    }
-
-    static CarpoolException createConflict(View relation) {
-        return fail(
-                ErrorCode.SERIALIZATION_FAILURE,
-                "could not serialize access due to a concurrent update of %s \"%s\"",
-                relation.getKindName(),
-                relation.name());
     }
 }

@@ -4,6 +4,8 @@ import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.log.ViewState;
 import dev.carpool.coordinator.roles.Authorization;
 import dev.carpool.coordinator.roles.Rights;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.TableSchema;
@@ -21,8 +23,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which relations exist for a requester. */
@@ -32,6 +36,7 @@ public final class Namespaces {
     private final Catalog catalog;
 
     private final ViewTypes viewTypes;
+    private final BiFunction<String, QueryContext, QueryDescription> describer;
     private final QueryLog log;
     private final RoleService roles;
 
@@ -40,10 +45,15 @@ public final class Namespaces {
      *
      * @param authorization null if no role affects the query
      * @param definitionVersion that of this replica's state
+     * @param committedRelations those whose definitions or rows the query reads, without the transaction's changes
      */
-    public record Resolution(Namespace namespace, @Nullable Authorization authorization, long definitionVersion) {
+    public record Resolution(
+            Namespace namespace,
+            @Nullable Authorization authorization,
+            long definitionVersion,
+            List<View> committedRelations) {
         public Resolution withNamespace(Namespace newNamespace) {
-            return new Resolution(newNamespace, authorization, definitionVersion);
+            return new Resolution(newNamespace, authorization, definitionVersion, committedRelations);
         }
     }
 
@@ -56,8 +66,14 @@ public final class Namespaces {
         viewTypes = new ViewTypes(catalog, describer);
 
         this.catalog = catalog;
+        this.describer = describer;
         this.log = log;
         this.roles = roles;
+    }
+
+    /** Returns this replica's state as a snapshot. */
+    public RelationSnapshot takeSnapshot() {
+        return log.getTable().mapViews(RelationSnapshot::of);
     }
 
     /** Returns the saved relations in this replica. */
@@ -72,6 +88,35 @@ public final class Namespaces {
 
     /** Returns the requester's privileges, with each visible relation that sql can name. */
     public Resolution resolveNames(Requester requester, String sql) {
+        try {
+            return resolveNames(requester, sql, _ -> true);
+        } catch (CarpoolException e) {
+            if (e.getCode() != ErrorCode.SERIALIZATION_FAILURE || requester.snapshot() == null) {
+                throw e;
+            }
+            // The conflicting name may be that of a WITH query or of a column, which only the binder can tell.
+            List<String> boundNames = findBoundNames(requester, sql).orElseThrow(() -> e);
+            return resolveNames(
+                    requester,
+                    sql,
+                    name -> boundNames.stream().anyMatch(bound -> ("." + bound).endsWith("." + name.localName())));
+        }
+    }
+
+    /** Returns the relations' names as sql spells them, unless it does not compile in the latest state. */
+    private Optional<List<String>> findBoundNames(Requester requester, String sql) {
+        try {
+            Namespace latest = resolveNames(requester.withSnapshot(null), sql).namespace();
+            return Optional.of(
+                    describer.apply(sql, new QueryContext(1, "UTC", List.of(), latest)).inputs().values().stream()
+                            .flatMap(input -> input.writtenNames().stream())
+                            .toList());
+        } catch (CarpoolException _) {
+            return Optional.empty();
+        }
+    }
+
+    private Resolution resolveNames(Requester requester, String sql, Predicate<RelationName> mayBeRelation) {
         ViewState latestState = getLatestState();
         RelationSet relations = new RelationSet(latestState, requester, catalog, viewTypes, roles);
         Rights rights = relations.getRights();
@@ -82,7 +127,7 @@ public final class Namespaces {
                 || mayReferToUser(sql);
         boolean usesSearchPath = false;
         for (RelationName name : needsNames ? RelationNames.findNames(sql) : Set.<RelationName>of()) {
-            View view = relations.findRelation(name).orElse(null);
+            View view = mayBeRelation.test(name) ? relations.findRelation(name).orElse(null) : null;
             access.addSourceTable(name.localName());
             if (view != null && access.isReadable(view)) {
                 access.addRelation(view);
@@ -117,7 +162,8 @@ public final class Namespaces {
         return new Resolution(
                 namespace,
                 relations.getRoles().createAuthorization(access.getObjectIdsByRole()),
-                latestState.definitionVersion());
+                latestState.definitionVersion(),
+                relations.findCommittedRelations(usedViews.values()));
     }
 
     /** Returns every table, whoever may read it. */

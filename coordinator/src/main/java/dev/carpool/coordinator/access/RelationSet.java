@@ -8,6 +8,7 @@ import dev.carpool.coordinator.roles.Permission;
 import dev.carpool.coordinator.roles.Privilege;
 import dev.carpool.coordinator.roles.Rights;
 import dev.carpool.coordinator.roles.RoleDirectory;
+import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.ColumnSchema;
@@ -129,7 +130,10 @@ public final class RelationSet {
     public View getVisibleRevision(View table) {
         RelationSnapshot snapshot = requester.snapshot();
         return updateTypes(table)
-                .withTable(snapshot == null ? table.getTable().withoutHistory() : snapshot.getRevision(table));
+                .withTable(
+                        snapshot == null
+                                ? table.getTable().withoutHistory()
+                                : snapshot.getRevision(table, () -> describeRelation(table)));
     }
 
     /**
@@ -153,8 +157,18 @@ public final class RelationSet {
                         && describeSchema(latestState, latest).equals(describeSchema(state, committed)));
         snapshot.checkName(committed.name());
         if (!keepsRights) {
-            throw CommitConditions.createConflict(view);
+            throw createConflict(view);
         }
+    }
+
+    /** Returns what reading some relations relies on. A table that the transaction has created or truncated has only its own rows. */
+    public List<View> findCommittedRelations(Collection<View> relations) {
+        return relations.stream()
+                .filter(view -> !view.isTemporary()
+                        && !(view.isTable() && view.getTable().version() == 0))
+                .flatMap(view -> state.findById(view).stream())
+                .map(view -> view.isTable() ? view.withTable(view.getTable().withoutHistory()) : view)
+                .toList();
     }
 
     /** Throws unless the requester has a privilege, such as "INSERT", on a table. */
@@ -334,7 +348,7 @@ public final class RelationSet {
     }
 
     /** Returns whether a statement can name the relation. An owner can still drop a view that its privileges no longer cover. */
-    boolean isKnown(View view) {
+    private boolean isKnown(View view) {
         return isKnown(view, createAccess());
     }
 
@@ -346,6 +360,18 @@ public final class RelationSet {
                                 .anyMatch(privilege -> access.hasTablePrivilege(getRights(), view, privilege)));
     }
 
+    CarpoolException createConflict(View relation) {
+        return fail(
+                ErrorCode.SERIALIZATION_FAILURE,
+                "could not serialize access due to a concurrent update of %s",
+                describeRelation(relation));
+    }
+
+    /** A relation below a granted view is hidden from its reader. */
+    private String describeRelation(View view) {
+        return isKnown(view) ? "%s \"%s\"".formatted(view.getKindName(), view.name()) : "a relation";
+    }
+
     /** Throws for a relation of the latest state that got its name after the snapshot, which has no rows for it. */
     private void checkNotNewer(View latest) {
         View older = state.viewsByName().get(latest.name());
@@ -354,7 +380,11 @@ public final class RelationSet {
                         latest,
                         new RelationAccess(
                                 getRights(), latestState.viewsByName(), latestState.schemasByName(), catalog))) {
-            throw CommitConditions.createConflict(latest);
+            throw fail(
+                    ErrorCode.SERIALIZATION_FAILURE,
+                    "%s \"%s\" got its name after this transaction's snapshot",
+                    latest.getKindName(),
+                    latest.name());
         }
     }
 

@@ -8,25 +8,29 @@ import dev.carpool.core.query.Namespace;
 import dev.carpool.core.query.SavedTable;
 import dev.carpool.core.query.View;
 import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * The state of the saved relations in which a transaction, or one statement, resolves all names, definitions and rows.
  *
+ * @param maxVersion returns the last snapshot version before the commit that follows state; 0 while that is unknown
  * @param version the snapshot version of the rows; Long.MAX_VALUE until a query has fixed it
  * @param acknowledgedVersion covers every row that was acknowledged before the first statement
  * @param uncertainNames the relations that were redefined while the first query ran, before or after its version
  */
-public record RelationSnapshot(ViewState state, long version, long acknowledgedVersion, Set<String> uncertainNames) {
-    /** {@code state} must have every acknowledged commit. */
-    public static RelationSnapshot of(ViewState state) {
-        return new RelationSnapshot(state, Long.MAX_VALUE, state.getTableVersion(), Set.of());
+public record RelationSnapshot(
+        ViewState state, LongSupplier maxVersion, long version, long acknowledgedVersion, Set<String> uncertainNames) {
+
+    static RelationSnapshot of(ViewState state, LongSupplier maxVersion) {
+        return new RelationSnapshot(state, maxVersion, Long.MAX_VALUE, state.getTableVersion(), Set.of());
     }
 
     /** Returns this snapshot at the version of a query that has read it. */
     public RelationSnapshot withVersion(long answerVersion) {
-        return new RelationSnapshot(state, answerVersion, acknowledgedVersion, uncertainNames);
+        return new RelationSnapshot(state, maxVersion, answerVersion, acknowledgedVersion, uncertainNames);
     }
 
     /**
@@ -41,6 +45,7 @@ public record RelationSnapshot(ViewState state, long version, long acknowledgedV
         }
         return new RelationSnapshot(
                 laterState,
+                () -> 0,
                 answerVersion,
                 acknowledgedVersion,
                 Stream.of(state.viewsByName(), namespace.views(), laterState.viewsByName())
@@ -61,19 +66,19 @@ public record RelationSnapshot(ViewState state, long version, long acknowledgedV
     }
 
     /** Returns a table's rows in this snapshot. An unavailable site can hold the version below acknowledged commits. */
-    SavedTable getRevision(View table) {
+    SavedTable getRevision(View table, Supplier<String> description) {
         SavedTable revision = table.getTable()
                 .findRevision(Math.max(version, acknowledgedVersion))
                 .orElseThrow(() -> fail(
                         ErrorCode.SNAPSHOT_TOO_OLD,
-                        "table \"%s\" has changed too often since snapshot version %d",
-                        table.name(),
+                        "%s has changed too often since snapshot version %d",
+                        description.get(),
                         version));
         if (revision.version() > version) {
             throw fail(
                     ErrorCode.SERIALIZATION_FAILURE,
-                    "table \"%s\" was written after snapshot version %d, at which an unavailable site holds this transaction",
-                    table.name(),
+                    "%s was written after snapshot version %d, at which an unavailable site holds this transaction",
+                    description.get(),
                     version);
         }
         return revision;

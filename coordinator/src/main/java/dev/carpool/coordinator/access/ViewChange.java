@@ -284,7 +284,7 @@ public sealed interface ViewChange {
             View current = relations.getCurrent(table);
             SavedTable old = relations.getVisibleRevision(current).getTable();
             if (!new HashSet<>(old.files()).containsAll(removedFiles)) {
-                throw CommitConditions.createConflict(current);
+                throw relations.createConflict(current);
             }
             List<TableFile> files = applyTo(old.files());
             checkRowCount(current, TableFile.countRows(files));

@@ -27,6 +27,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +50,10 @@ public final class QueryTable {
     private volatile AccessHistory accessHistory = AccessHistory.EMPTY;
     private volatile SessionState sessions = SessionState.INITIAL;
     private ViewState views = ViewState.INITIAL;
+
+    /** For the sessions of this replica that hold the current views. It is no part of the replicated state. */
+    private AtomicLong viewsMaxVersion = new AtomicLong();
+
     private volatile RestoreState restoreState = RestoreState.createInitial(0);
     private volatile CopyOrder copyOrder = CopyOrder.INITIAL;
     private volatile Redefinitions redefinitions = Redefinitions.INITIAL;
@@ -255,6 +262,11 @@ public final class QueryTable {
         return views;
     }
 
+    /** Passes the views with the {@link ViewState#findMaxVersion} that they get at the next commit, which is 0 until then. */
+    public synchronized <T> T mapViews(BiFunction<ViewState, LongSupplier, T> mapper) {
+        return mapper.apply(views, viewsMaxVersion::get);
+    }
+
     public Redefinitions getRedefinitions() {
         return redefinitions;
     }
@@ -321,6 +333,7 @@ public final class QueryTable {
         users = Objects.requireNonNullElse(snapshot.users(), UserState.INITIAL);
         sessions = Objects.requireNonNullElse(snapshot.sessions(), SessionState.INITIAL);
         views = Objects.requireNonNullElse(snapshot.views(), ViewState.INITIAL);
+        viewsMaxVersion = new AtomicLong();
         redefinitions = Objects.requireNonNullElse(snapshot.redefinitions(), Redefinitions.INITIAL);
         roles = Objects.requireNonNullElse(snapshot.roles(), RoleState.INITIAL);
         accessHistory = Objects.requireNonNullElse(snapshot.accessHistory(), AccessHistory.EMPTY);
@@ -460,15 +473,20 @@ public final class QueryTable {
         long version = takeChangeVersion();
         views = views.apply(change, Math.max(version, SavedTable.BEFORE_CREATION_VERSION + 1))
                 .limitHistories(entryMicros != 0);
-        views.findMaxVersion(previous.version())
-                .ifPresent(maxVersion -> activeQueries.replaceAll(
-                        (queryId, query) -> query.submission().needsMaxVersion()
-                                ? new Active(queryId, query.submission().withMaxVersion(maxVersion))
-                                : query));
+        views.findMaxVersion(previous.version()).ifPresent(this::recordMaxVersion);
         if (views.definitionVersion() != previous.definitionVersion()) {
             redefinitions = redefinitions.addViewChanges(previous, views, version);
             followObjects(previous);
         }
+    }
+
+    /** Tells the readers of the previous views the last snapshot version that lacks a new commit. */
+    private void recordMaxVersion(long maxVersion) {
+        viewsMaxVersion.set(maxVersion);
+        viewsMaxVersion = new AtomicLong();
+        activeQueries.replaceAll((queryId, query) -> query.submission().needsMaxVersion()
+                ? new Active(queryId, query.submission().withMaxVersion(maxVersion))
+                : query);
     }
 
     /** Removes the grants of dropped objects, and those that a change of owner since {@code previous} ends. */

@@ -39,7 +39,7 @@ public record RelationVersions(
                 0);
     }
 
-    RelationVersions withMaxVersion(long newMaxVersion) {
+    public RelationVersions withMaxVersion(long newMaxVersion) {
         return new RelationVersions(
                 definitionVersion, preferredVersion, isFixed, stateVersion, newMaxVersion, rerunCount);
     }

@@ -169,9 +169,13 @@ final class QuerySubmitter {
         return namespaceCompiler.callInNamespace(requester, request.sql(), resolution -> {
             RelationSnapshot snapshot = requester.snapshot();
             RelationVersions versions = RelationVersions.create(
-                    resolution.definitionVersion(),
-                    read.preferredVersion(),
-                    snapshot == null ? null : snapshot.state());
+                            resolution.definitionVersion(),
+                            read.preferredVersion(),
+                            snapshot == null ? null : snapshot.state())
+                    .withMaxVersion(
+                            snapshot == null || request.pinnedVersion() != 0
+                                    ? 0
+                                    : snapshot.maxVersion().getAsLong());
             StoredKeyCheck.CheckedNamespace checked =
                     keyCheck.checkNamespace(resolution.namespace(), request.pinnedVersion());
             List<String> warnings = checked.violations().stream()
@@ -184,7 +188,7 @@ final class QuerySubmitter {
             try {
                 long queryId =
                         commitQuery(requester, request, resolution.withNamespace(checked.namespace()), versions, key);
-                read.admissionListener().accept(resolution.namespace(), warnings);
+                read.admissionListener().accept(resolution, warnings);
                 return queryId;
             } catch (CarpoolException e) {
                 throw e.getCode() == ErrorCode.GROUPING_ERROR && !warnings.isEmpty()

@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** The log checks a submission against the commits that its coordinator lacked. */
@@ -68,6 +70,17 @@ class RelationVersionsTest {
         Submission rerun = ((QueryRecord.Active) log.findQuery(queryId).orElseThrow()).submission();
         assertThat(rerun.pinnedVersion()).isEqualTo(199);
         assertThat(rerun.context().namespace()).isEqualTo(namespace);
+    }
+
+    @Test
+    void heldStateKnowsItsMaxVersionAfterTheLogHasForgottenIt() {
+        commitTable(BUDGET, 100);
+        long stateVersion = log.getViews().version();
+        LongSupplier maxVersion = log.mapViews((_, supplier) -> supplier);
+        assertThat(maxVersion.getAsLong()).isZero();
+        LongStream.range(200, 1300).forEach(version -> commitTable(BUDGET, version));
+        assertThat(log.getViews().findMaxVersion(stateVersion)).hasValue(SavedTable.BEFORE_CREATION_VERSION);
+        assertThat(maxVersion.getAsLong()).isEqualTo(199);
     }
 
     private static View createTable(String name) {

@@ -1,5 +1,6 @@
 package dev.carpool.gateway.session;
 
+import dev.carpool.coordinator.access.Namespaces;
 import dev.carpool.coordinator.access.Requester;
 import dev.carpool.coordinator.log.Outcome;
 import dev.carpool.coordinator.log.QueryLabel;
@@ -161,7 +162,7 @@ final class ClusterQueries {
         long startNanos = System.nanoTime();
         long asOfVersion = snapshotPolicy.getAsOfVersion();
         long pinnedVersion = asOfVersion == 0 ? transaction.getPinnedVersion() : asOfVersion;
-        AtomicReference<Namespace> admittedNamespace = new AtomicReference<>();
+        AtomicReference<Namespaces.Resolution> admittedResolution = new AtomicReference<>();
         List<Notice> warnings = new ArrayList<>();
         long queryId = service.submitQuery(
                 getRequester(),
@@ -177,8 +178,8 @@ final class ClusterQueries {
                         label),
                 new SessionRead(
                         pinnedVersion == 0 ? transaction.getRelations().getPreferredVersion() : 0,
-                        (namespace, messages) -> {
-                            admittedNamespace.set(namespace);
+                        (resolution, messages) -> {
+                            admittedResolution.set(resolution);
                             messages.forEach(message -> warnings.add(new Notice(true, message)));
                         }));
         QueryRecord.Finished finished = awaitFinished(queryId);
@@ -198,7 +199,7 @@ final class ClusterQueries {
                     yield runQuery(sql, arguments, exclusion, description, true);
                 }
                 Result result = createResult(
-                        finished, success, ageMs, Objects.requireNonNull(admittedNamespace.get()), description);
+                        finished, success, ageMs, Objects.requireNonNull(admittedResolution.get()), description);
                 warnings.addAll(result.notices());
                 yield new Result(result.fields(), result.rows(), result.tag(), warnings);
             }
@@ -325,7 +326,7 @@ final class ClusterQueries {
             QueryRecord.Finished query,
             Outcome.Succeeded success,
             long ageMs,
-            Namespace namespace,
+            Namespaces.Resolution resolution,
             Supplier<QueryDescription> description) {
         long queryId = query.queryId();
         QueryOutcome answer = success.answer();
@@ -349,8 +350,8 @@ final class ClusterQueries {
                             answer.excludedSites().stream().boxed().toList());
         }
         if (!isPast) {
-            transaction.recordSnapshot(answer.snapshotVersion(), answer.excludedSites(), ageMs, namespace);
-            transaction.getRelations().recordReads(namespace.views().values(), answer.snapshotVersion());
+            transaction.recordSnapshot(answer.snapshotVersion(), answer.excludedSites(), ageMs, resolution.namespace());
+            transaction.getRelations().recordReads(resolution, answer.snapshotVersion());
         }
         settings.setReadOnlyValue("carpool.snapshot_version", Long.toString(answer.snapshotVersion()));
         settings.setReadOnlyValue("carpool.query_id", Long.toString(queryId));

@@ -60,6 +60,10 @@ final class Savepoints {
         return savepoints.getLast();
     }
 
+    boolean isEmpty() {
+        return savepoints.isEmpty();
+    }
+
     void clear() {
         removeFrom(0);
     }

@@ -11,7 +11,6 @@ import dev.carpool.coordinator.access.RowCommit;
 import dev.carpool.coordinator.access.ViewChange;
 import dev.carpool.coordinator.access.ViewCommitter;
 import dev.carpool.coordinator.access.VisibleSchema;
-import dev.carpool.coordinator.log.ViewState;
 import dev.carpool.coordinator.query.QueryService;
 import dev.carpool.coordinator.roles.RoleDirectory;
 import dev.carpool.coordinator.table.StagedFiles;
@@ -23,7 +22,6 @@ import dev.carpool.core.query.TableFile;
 import dev.carpool.core.query.View;
 import dev.carpool.gateway.session.SessionStatement.CommitAction;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -163,22 +161,19 @@ final class SessionRelations implements AutoCloseable {
         firstQueryStart = null;
     }
 
-    /** Records the relations that a statement has read at a snapshot version. */
-    void recordReads(Collection<View> relations, long version) {
-        if (!relations.isEmpty()) {
-            ViewState state = snapshot != null ? snapshot.state() : namespaces.getLatestState();
-            // The transaction's own changes may have created or renamed a relation. Without any, the state may be later
-            // than the query's.
-            conditions = conditions.addReads(
-                    relations.stream()
-                            .filter(relation -> !relation.isTemporary() && !hasOnlyOwnRows(relation))
-                            .flatMap(relation -> changes.stream().allMatch(ViewChange::isTemporary)
-                                    ? Stream.of(relation)
-                                    : state.findById(relation).stream())
-                            .toList(),
-                    version);
-            relations.forEach(this::checkOwnKeys);
+    /** Records what a query has read at a snapshot version. */
+    void recordReads(Namespaces.Resolution resolution, long version) {
+        if (!resolution.committedRelations().isEmpty()) {
+            conditions = conditions.addReads(resolution.committedRelations(), version);
+            resolution.namespace().views().values().forEach(this::checkOwnKeys);
         }
+    }
+
+    /** Records that a statement has read these rows of a table. */
+    void recordRead(View table) {
+        conditions = conditions.addReads(
+                getRelations().findCommittedRelations(List.of(table)),
+                table.getTable().version());
     }
 
     State getState() {
@@ -324,14 +319,9 @@ final class SessionRelations implements AutoCloseable {
         });
     }
 
-    /** Returns whether the transaction has created or truncated a table. */
-    private static boolean hasOnlyOwnRows(View relation) {
-        return relation.isTable() && relation.getTable().version() == 0;
-    }
-
     private RelationSnapshot takeSnapshot() {
         service.synchronizeWithLeader();
-        return RelationSnapshot.of(namespaces.getLatestState());
+        return namespaces.takeSnapshot();
     }
 
     private CommitConditions.Validation chooseValidation(boolean isOpaque) {
@@ -354,8 +344,7 @@ final class SessionRelations implements AutoCloseable {
                     "a transaction can change views, tables and roles at most %d times",
                     MAX_CHANGE_COUNT);
         }
-        Requester requester = getRequester()
-                .withSnapshot(snapshot != null ? snapshot : RelationSnapshot.of(namespaces.getLatestState()));
+        Requester requester = getRequester().withSnapshot(snapshot != null ? snapshot : namespaces.takeSnapshot());
         RelationSet after = namespaces.getRelations(requester.withViewChanges(newChanges));
         if (!change.isTemporary()) {
             conditions = conditions.addChange(

@@ -111,6 +111,11 @@ final class SessionTransaction {
     }
 
     void checkIsolationLevelChange(String level) {
+        if (!savepoints.isEmpty() && !level.equalsIgnoreCase(settings.getValue("transaction_isolation"))) {
+            throw new CarpoolException(
+                    ErrorCode.ACTIVE_SQL_TRANSACTION,
+                    "SET TRANSACTION ISOLATION LEVEL must not be called in a subtransaction");
+        }
         if ((firstSnapshotVersion != 0 || relations.hasStarted())
                 && !level.equalsIgnoreCase(settings.getValue("transaction_isolation"))) {
             throw new CarpoolException(

@@ -238,7 +238,7 @@ final class TableCommands {
     /** A query finds the positions of the rows, and each file that has one is replaced. */
     private Result deleteRows(Delete delete, List<Argument> arguments) {
         View table = getTable(delete.tableName(), "DELETE");
-        relations.recordReads(List.of(table), table.getTable().version());
+        relations.recordRead(table);
         BitSet positions = new BitSet();
         List<Notice> notices = List.of();
         if (delete.conditionSql() == null && delete.usingSql() == null) {
