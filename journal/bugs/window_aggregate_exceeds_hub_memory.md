@@ -11,9 +11,11 @@ has 2,048 copies of the whole string.
 SQL. Past DuckDB's limits plus 512 MiB it interrupts the statements during which the memory grew, and repeats them one
 at a time. One that passes the limit again fails with 54000.
 
-**What failed on the way:** nothing.
+The compiler also sums the size of each frame of a concatenating window aggregate first. A frame above 1 MiB fails with 54000 if its partition's rows together would take over 256 MiB.
 
-**Cost:** DuckDB checks for an interrupt only between operators, so the process overshoots by one vector. If a single
-vector exceeds the machine, the node still ends, and the leader then identifies the query.
+**What failed on the way:** The guard alone was not enough (C3), since a single vector can exceed the machine.
 
-**Test:** `StatementLimitsTest`.
+**Cost:** DuckDB checks for an interrupt only between operators, so the process overshoots by one vector. A concatenating window
+aggregate needs a second pass. Many partitions just below its limit can still fill one vector with several GiB.
+
+**Test:** `StatementLimitsTest` and `WindowTextLimitTest`.

@@ -60,6 +60,10 @@ final class DiskBudget {
         return getUsableBytes.getAsLong() < RESERVED_BYTES / 2;
     }
 
+    boolean hasSpaceForWrites() {
+        return !hasRecentFailure() && !isDiskFull();
+    }
+
     boolean hasSpaceForColumns(long transferBytes) {
         return hasSpace(STORED_BYTES_PER_TRANSFERRED_BYTE * transferBytes);
     }

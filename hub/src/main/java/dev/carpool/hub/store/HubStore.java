@@ -195,7 +195,7 @@ public final class HubStore implements AggregateStore, AutoCloseable {
                     AggregateMirror.INTERVAL,
                     () -> true);
             store.scheduleForEachSite(store::materializeDueColumns, MATERIALIZATION_INTERVAL);
-            store.scheduleForEachSite(site -> site.files().saveState(), SAVE_INTERVAL);
+            store.scheduleForEachSite(store::saveSite, SAVE_INTERVAL);
             store.scheduleForEachSite(store::maintainSite, MAINTENANCE_INTERVAL);
             store.scheduleTask(store::evictSegments, MAINTENANCE_INTERVAL, () -> true);
         }
@@ -347,6 +347,11 @@ public final class HubStore implements AggregateStore, AutoCloseable {
         if (sites.getBackgroundGate().isOpen()) {
             site.materializer().materializeDueColumns();
         }
+    }
+
+    void saveSite(RetainedSite site) {
+        site.files().saveState();
+        site.files().mergeSmallFiles(sites.getSites().size());
     }
 
     void maintainSite(RetainedSite site) {

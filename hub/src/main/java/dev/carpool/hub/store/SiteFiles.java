@@ -28,6 +28,11 @@ final class SiteFiles {
     /** A restored confirmation makes an answer stale, since the site's history may have been replaced meanwhile. */
     private static final Duration MIN_DOWNTIME = Duration.ofSeconds(61);
 
+    /** For all sites. It is a quarter of the mappings that Linux allows a process by default. */
+    private static final int MAX_SMALL_FILE_COUNT = 16_384;
+
+    private static final int MIN_SMALL_FILE_COUNT = 16;
+
     private final SiteGateway gateway;
     private final StoreClock clock;
     private final SiteStore site;
@@ -91,6 +96,19 @@ final class SiteFiles {
             }
             savedManifest = manifest;
             savedStamp = stamp;
+        } catch (IOException e) {
+            diskBudget.recordWriteFailure(e);
+        }
+    }
+
+    /** Keeps the mappings of the site's files near its share of {@link #MAX_SMALL_FILE_COUNT}. One call merges a bounded size. */
+    synchronized void mergeSmallFiles(int siteCount) {
+        try {
+            if (diskBudget.hasSpaceForWrites()) {
+                diskBudget.recordDeletion(segmentStore.mergeSmallFiles(
+                        Math.max(MIN_SMALL_FILE_COUNT, MAX_SMALL_FILE_COUNT / siteCount),
+                        () -> site.getState().getSegmentsById()));
+            }
         } catch (IOException e) {
             diskBudget.recordWriteFailure(e);
         }

@@ -7,7 +7,9 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.Json;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.engine.table.ColumnSegment;
+import dev.carpool.engine.table.TableReplica;
 import dev.carpool.storage.segment.JsonSegments;
+import dev.carpool.storage.segment.Segment;
 import dev.carpool.storage.segment.SegmentDirectory;
 import dev.carpool.storage.segment.SegmentStore;
 import java.io.IOException;
@@ -17,6 +19,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -50,6 +53,43 @@ class SiteFilesTest {
 
         assertThat(Files.readAllBytes(findFile("manifest"))).isEqualTo(manifest);
         verifyRestartServesOffline(TestingHub.AGGREGATES, sources.getVersion());
+    }
+
+    /** With 1,024 sites, each has a share of 16 files. */
+    @Test
+    void filesBeyondTheShareOfASiteAreMergedAndRestored() throws IOException {
+        startHub(TestingHub.COLUMNS);
+        IntStream.rangeClosed(1, 1024).forEach(hub.store.getSites()::getSite);
+        RetainedSite site = hub.store.getSites().getSite(1);
+        for (int index = 0; index < 40; index++) {
+            // Each round replaces no segment, and writes one more file, as a standby's copy does.
+            ColumnSegment first =
+                    site.store().getState().getTable("sales").getSegments().getFirst();
+            Segment rows = Segment.of(first.getRows().getColumns(), "day", List.of());
+            ColumnSegment added = new ColumnSegment(IntRanges.of(100 + index), 1, rows);
+            site.files().writeSegments(List.of(rows));
+            site.store()
+                    .update(state -> state.updateTable(
+                            "sales",
+                            replica -> new TableReplica(
+                                    Stream.concat(replica.getSegments().stream(), Stream.of(added))
+                                            .toList(),
+                                    replica.getLog(),
+                                    1)));
+            hub.store.saveSite(site);
+
+            try (Stream<Path> files = Files.list(findFile("manifest").getParent())) {
+                assertThat(files.filter(path -> path.toString().endsWith(".segments"))
+                                .count())
+                        .isBetween(1L, 16L);
+            }
+        }
+        Set<Long> segmentIds = site.store().getState().getSegmentsById().keySet();
+
+        verifyRestartServesOffline(TestingHub.COLUMNS, 1);
+
+        assertThat(hub.store.getSites().getSite(1).store().getState().getSegmentsById())
+                .containsOnlyKeys(segmentIds);
     }
 
     @Test

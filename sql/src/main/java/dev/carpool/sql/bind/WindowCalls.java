@@ -2,23 +2,33 @@ package dev.carpool.sql.bind;
 
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
+import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.sql.function.AggregateExpander;
 import dev.carpool.sql.function.AggregateFunctions;
 import dev.carpool.sql.function.Comparisons;
 import dev.carpool.sql.parser.WindowSpecification;
 import dev.carpool.sql.plan.Relation;
+import dev.carpool.sql.plan.Relation.AggregateCall;
 import dev.carpool.sql.plan.Relation.SortKey;
 import dev.carpool.sql.plan.Relation.WindowCall;
 import dev.carpool.sql.rewrite.Relations;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the calls of one Window operator, without duplicates. */
 final class WindowCalls {
+    private static final Set<String> CONCATENATING_NAMES = Set.of("string_agg", "$addends");
+
+    /** The arguments are a value, the bytes of its row's frame, and the rows of its partition. */
+    private static final String TEXT_LIMIT_TEMPLATE =
+            "(CASE WHEN {1} > 1048576 AND {1} > 268435456 / {2} THEN error('54000: a window aggregate collects over 1 MiB for each of many rows; add PARTITION BY, or use GROUP BY and a join') ELSE {0} END)";
+
     /** A frame clause, with the values of the offsets that its bounds have. */
     record Frame(WindowSpecification.Frame syntax, List<Expression> offsets) {}
 
@@ -64,9 +74,51 @@ final class WindowCalls {
     }
 
     AggregateExpander.Sink createSink(Over over) {
-        return call -> add(
-                call.output().type(),
-                sql -> AggregateFunctions.toSql(Relations.guardOperands(call), sql, toSql(over, sql)));
+        return call -> {
+            AggregateCall guarded = limitTextSize(Relations.guardOperands(call), over);
+            return add(call.output().type(), sql -> AggregateFunctions.toSql(guarded, sql, toSql(over, sql)));
+        };
+    }
+
+    /**
+     * Makes a concatenation fail before it is computed, if its frames are too large. DuckDB copies the text for each of the
+     * 2,048 rows of a vector, and neither its memory limit nor an interrupt applies meanwhile.
+     */
+    private AggregateCall limitTextSize(AggregateCall call, Over over) {
+        if (!CONCATENATING_NAMES.contains(call.name())) {
+            return call;
+        }
+        Expression value = call.arguments().getFirst();
+        Expression separator =
+                call.arguments().size() > 1 ? call.arguments().getLast() : new Literal(",", SqlType.TEXT);
+        Expression valueBytes = new Call(
+                "$text_bytes",
+                "(strlen(CAST({0} AS VARCHAR)) + strlen({1}))",
+                List.of(value, separator),
+                SqlType.BIGINT,
+                false);
+        WindowCalls sizes = getInputCalls();
+        Expression frameBytes = sizes.createSink(over)
+                .add(new AggregateCall(
+                        context.createColumn(SqlType.BIGINT),
+                        "sum",
+                        List.of(valueBytes),
+                        false,
+                        call.filter(),
+                        List.of()));
+        Expression rowCount =
+                sizes.add("count", List.of(), new Over(over.partitionBy(), List.of(), null), SqlType.BIGINT);
+        List<Expression> arguments = new ArrayList<>(call.arguments());
+        arguments.set(
+                0,
+                new Call(
+                        "$limit_text_bytes",
+                        TEXT_LIMIT_TEMPLATE,
+                        List.of(value, frameBytes, rowCount),
+                        value.type(),
+                        true));
+        return new AggregateCall(
+                call.output(), call.name(), arguments, call.isDistinct(), call.filter(), call.orderBy());
     }
 
     /** The renderer receives a function that gives each operand a placeholder. */

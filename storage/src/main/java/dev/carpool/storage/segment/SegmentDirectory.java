@@ -8,13 +8,17 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +42,9 @@ public final class SegmentDirectory implements SegmentStore {
 
     /** A segment of this size has its own file, so that deleting it rewrites nothing. */
     private static final long MIN_SEPARATE_BYTES = 256 << 10;
+
+    /** A merge rewrites up to this much, and takes only files below half of it. */
+    private static final long MAX_MERGED_BYTES = 128 << 20;
 
     private final Path directory;
 
@@ -159,6 +166,52 @@ public final class SegmentDirectory implements SegmentStore {
         return committedBytes - usedBytes < MIN_SEPARATE_BYTES
                 && SegmentStore.sumBytes(record.stream()) < MIN_SEPARATE_BYTES
                 && current.tryAppend(record);
+    }
+
+    @Override
+    public synchronized long mergeSmallFiles(int maxFileCount, Supplier<Map<Long, Segment>> getSegments)
+            throws IOException {
+        if (filesBySegmentId.size() <= maxFileCount) {
+            return 0;
+        }
+        Set<StoredFile> candidates = new HashSet<>(filesBySegmentId.values());
+        candidates.removeIf(file -> file.byteCount() >= MAX_MERGED_BYTES / 2);
+        if (candidates.size() <= maxFileCount) {
+            return 0;
+        }
+        // The last manifest may still name a segment that is no longer in use, so its file stays until the next commit.
+        Map<Long, Segment> segmentsById = getSegments.get();
+        filesBySegmentId.forEach((id, file) -> {
+            if (!segmentsById.containsKey(id)) {
+                candidates.remove(file);
+            }
+        });
+        List<StoredFile> smallFiles = candidates.stream()
+                .sorted(Comparator.comparingLong(StoredFile::byteCount))
+                .toList();
+        if (smallFiles.size() <= maxFileCount) {
+            return 0;
+        }
+        // The larger half stays, so that a segment is rewritten only when its file grows several times.
+        Set<StoredFile> merged = new HashSet<>();
+        long byteCount = 0;
+        for (StoredFile file : smallFiles.subList(0, smallFiles.size() - maxFileCount / 2)) {
+            if (byteCount + file.byteCount() <= MAX_MERGED_BYTES) {
+                merged.add(file);
+                byteCount += file.byteCount();
+            }
+        }
+        List<Segment> moved = new ArrayList<>();
+        filesBySegmentId.forEach((id, file) -> {
+            if (merged.contains(file)) {
+                moved.add(Objects.requireNonNull(segmentsById.get(id)));
+            }
+        });
+
+        writeFile(moved);
+        DurableFiles.syncParentDirectory(directory.resolve(MANIFEST_NAME));
+        // A manifest names no file, so it stays valid.
+        return deleteFiles(merged.stream().map(StoredFile::path).collect(Collectors.toSet())::contains);
     }
 
     @Override

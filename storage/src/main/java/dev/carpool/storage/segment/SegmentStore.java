@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -38,6 +39,14 @@ public interface SegmentStore {
      * It costs their size, and rarely a sync. Returns false, and writes nothing, if a new manifest is due instead.
      */
     boolean tryAppendChange(Segment change, Set<Segment> segments) throws IOException;
+
+    /**
+     * Merges some of the smallest files into one, if over maxFileCount are small. A process has a limited number of
+     * mappings, and each file takes one. Returns the size of the files that it then deleted.
+     *
+     * @param getSegments returns the segments in use, by id
+     */
+    long mergeSmallFiles(int maxFileCount, Supplier<Map<Long, Segment>> getSegments) throws IOException;
 
     /** Frees space without writing: deletes the files that have none of some segments. Returns their size. */
     long deleteOtherFiles(Set<Segment> segments) throws IOException;
