@@ -376,6 +376,10 @@ public final class FragmentEvaluator implements AutoCloseable {
         return materialization.aggregates.getByteCount();
     }
 
+    public MemoryPool getMemory() {
+        return memory;
+    }
+
     public ColumnAggregator getAggregator() {
         return aggregator;
     }

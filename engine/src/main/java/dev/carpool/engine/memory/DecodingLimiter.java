@@ -4,23 +4,23 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
 /**
- * Bounds the rows of change logs and segments that threads hold decoded at one time. Work beyond the capacity waits in
+ * Bounds the rows that threads hold decoded at one time. Work beyond the capacity waits in
  * arrival order, and work that exceeds it by itself runs alone. It is thread-safe.
  */
 public final class DecodingLimiter {
-    /** Sorting and encoding rows takes about four times their decoded size, so this is an eighth of the heap. */
+    /** For change logs and segments. Sorting and encoding them takes about four times their size, or an eighth of the heap. */
     public static final DecodingLimiter PROCESS =
             new DecodingLimiter(Runtime.getRuntime().maxMemory() / 32);
 
     private final int capacityKib;
     private final Semaphore freeKib;
 
-    DecodingLimiter(long capacityBytes) {
+    public DecodingLimiter(long capacityBytes) {
         capacityKib = Math.toIntExact(capacityBytes >> 10);
         freeKib = new Semaphore(capacityKib, true);
     }
 
-    /** The work must wait for no other thread, and must not call this method. A CPU worker may then wait here. */
+    /** The work must not call this method, nor wait for a thread that may be waiting here. */
     public <T> T call(long decodedBytes, Supplier<T> work) {
         int requiredKib = Math.clamp(decodedBytes >> 10, 1, capacityKib);
         freeKib.acquireUninterruptibly(requiredKib);

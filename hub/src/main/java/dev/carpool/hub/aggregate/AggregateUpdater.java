@@ -11,6 +11,7 @@ import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.engine.compute.FragmentEvaluator;
 import dev.carpool.engine.compute.SiteRows;
 import dev.carpool.engine.compute.WorkerPool;
+import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.hub.aggregate.AggregateRevision.Description;
 import dev.carpool.hub.aggregate.AggregateRevision.ReferenceVersion;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
@@ -22,12 +23,13 @@ import dev.carpool.hub.store.Materializer;
 import dev.carpool.hub.store.ReadContext;
 import dev.carpool.hub.store.SiteState;
 import dev.carpool.hub.store.SiteStore;
+import dev.carpool.hub.store.TransferDecoding;
 import dev.carpool.storage.EvaluationErrors;
-import dev.carpool.storage.segment.ColumnBatches;
 import dev.carpool.storage.segment.Segment;
 import dev.carpool.storage.segment.SegmentWriter;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
+import dev.carpool.transport.protocol.SiteReply;
 import io.micrometer.core.instrument.Metrics;
 import java.util.List;
 import java.util.Objects;
@@ -126,7 +128,8 @@ final class AggregateUpdater {
             return applyPatch(
                     update,
                     strategy.source(),
-                    evaluator.aggregateChanges(definition, siteId, rows, strategy.changedDates(), references));
+                    createSegment(
+                            evaluator.aggregateChanges(definition, siteId, rows, strategy.changedDates(), references)));
         });
     }
 
@@ -185,26 +188,30 @@ final class AggregateUpdater {
             return Optional.empty();
         }
         // Many reads can wait for one transfer, so its decoding goes ahead of scans of the same size.
-        return Optional.of(workers.call(ChunkCodec.getRowCount(transfer.chunks()) / 16, () -> {
-            if (diff != null) {
-                return applyPatch(
-                        update,
-                        diff.source(),
-                        transfer.chunks().stream().map(transfer::decodeChunk).toList());
-            }
-            SegmentWriter writer = createWriter();
-            transfer.chunks().forEach(chunk -> writer.add(transfer.decodeChunk(chunk)));
-            return new AggregateRevision(describeUpdate(update), writer.finish(), null);
-        }));
+        long rowCount = ChunkCodec.getRowCount(transfer.chunks());
+        try (MemoryPool.Reservation _ = byteCount <= SiteReply.SEGMENT_BYTES
+                ? null
+                : evaluator.getMemory().account(byteCount)) {
+            return Optional.of(TransferDecoding.decodeRows(
+                    evaluator.getMemory(),
+                    rowCount,
+                    1 + definition.keys().size() + definition.measures().size(),
+                    () -> workers.call(rowCount / 16, () -> {
+                        SegmentWriter writer = createWriter();
+                        transfer.chunks().forEach(chunk -> writer.add(transfer.decodeChunk(chunk)));
+                        return diff == null
+                                ? new AggregateRevision(describeUpdate(update), writer.finish(), null)
+                                : applyPatch(update, diff.source(), writer.finish());
+                    })));
+        }
     }
 
-    private AggregateRevision applyPatch(
-            AggregateUpdate update, AggregateRevision source, List<ColumnBatch> aggregateRows) {
+    private AggregateRevision applyPatch(AggregateUpdate update, AggregateRevision source, Segment patch) {
         Description description = describeUpdate(update);
-        if (ColumnBatches.countRows(aggregateRows) == 0) {
+        if (patch.getRowCount() == 0) {
             return new AggregateRevision(description, source.base, source.changes);
         }
-        Segment patch = createSegment(aggregateRows);
+
         Segment changes = source.changes == null ? patch : mergeAggregateRows(List.of(source.changes, patch));
         return definition.isAdditive()
                         && changes.getRowCount()

@@ -3,6 +3,8 @@ package dev.carpool.hub.execute;
 import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.engine.compute.WorkerPool;
+import dev.carpool.engine.memory.DecodingLimiter;
+import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.hub.residual.DistinctCounter;
 import dev.carpool.protocol.PartialResult;
 import dev.carpool.protocol.RunQuery;
@@ -24,6 +26,7 @@ import java.util.stream.IntStream;
 record PartialResultPartitioner(
         WindowFragments fragments,
         WorkerPool workers,
+        MemoryPool memory,
         WorkerPool.Priority priority,
         Function<PartialResult.KeySource, CompletableFuture<List<byte[]>>> keyHashFetcher) {
     /** The aggregate rows of a task whose output is much smaller than its input. With more, its arrays outgrow a core's cache. */
@@ -31,6 +34,10 @@ record PartialResultPartitioner(
 
     /** A chunk of which a filter keeps this share of the rows is sent whole, since encoding a row costs more than joining it. */
     private static final double MIN_UNCHANGED_SHARE = 0.7;
+
+    /** A task holds its rows about three times. It has its own limiter, so that it delays no new version. */
+    static final DecodingLimiter LIMITER =
+            new DecodingLimiter(Runtime.getRuntime().maxMemory() / 16);
 
     /** Returns all partitions that differ from the given one only in their index. */
     CompletableFuture<List<PartialResultData>> partitionAggregateRows(
@@ -40,7 +47,7 @@ record PartialResultPartitioner(
                 .slice()
                 .definition());
         CompletableFuture<List<List<List<byte[]>>>> results = switch (partition.format()) {
-            case AGGREGATE_ROWS -> partitionRows(whole, partition);
+            case AGGREGATE_ROWS -> partitionRows(whole, partition, types.size());
             case DISTINCT_VALUES ->
                 runTasks(
                         whole,
@@ -56,18 +63,25 @@ record PartialResultPartitioner(
                         chunks -> List.of(KeyFilter.encodeHashes(chunks, partition.keyIndexes())));
             case RESTRICTED_ROWS -> CompletableFuture.completedFuture(List.of(List.of(whole.chunks())));
         };
-        return results.thenApply(groups -> IntStream.range(0, partition.count())
-                .mapToObj(index -> collectPartition(whole, partition.withIndex(index), groups))
-                .toList());
+        // The caches make room for the rows and their partitions.
+        MemoryPool.Reservation reservation = memory.account(2 * whole.byteCount());
+        return results.whenComplete((_, _) -> reservation.close())
+                .thenApply(groups -> IntStream.range(0, partition.count())
+                        .mapToObj(index -> collectPartition(whole, partition.withIndex(index), groups))
+                        .toList());
     }
 
     private CompletableFuture<List<List<List<byte[]>>>> partitionRows(
-            PartialResultData whole, PartialResult.Partition partition) {
+            PartialResultData whole, PartialResult.Partition partition, int columnCount) {
         Function<List<ColumnBatch>, List<List<byte[]>>> partitioner = batches -> ChunkPartitioner.partitionBatches(
                 batches, partition.keyIndexes(), partition.readIndexes(), partition.count());
         PartialResult.KeySource source = partition.filter();
         if (source == null) {
-            return runTasks(whole, partition, 0, chunks -> partitioner.apply(ChunkCodec.decodeAll(chunks)));
+            return runTasks(
+                    whole,
+                    partition,
+                    0,
+                    limitDecoding(columnCount, chunks -> partitioner.apply(ChunkCodec.decodeAll(chunks))));
         }
         return keyHashFetcher
                 .apply(source)
@@ -76,11 +90,19 @@ record PartialResultPartitioner(
                         whole,
                         partition,
                         LARGE_TASK_AGGREGATE_ROWS,
-                        chunks -> partition.count() == 1
-                                ? List.of(filterChunks(chunks, filter, partitioner))
-                                : partitioner.apply(chunks.stream()
-                                        .map(chunk -> filter.filterRows(ChunkCodec.decode(chunk)))
-                                        .toList())));
+                        limitDecoding(
+                                columnCount,
+                                chunks -> partition.count() == 1
+                                        ? List.of(filterChunks(chunks, filter, partitioner))
+                                        : partitioner.apply(chunks.stream()
+                                                .map(chunk -> filter.filterRows(ChunkCodec.decode(chunk)))
+                                                .toList()))));
+    }
+
+    private static <T> Function<List<byte[]>, T> limitDecoding(int columnCount, Function<List<byte[]>, T> work) {
+        return chunks -> LIMITER.call(
+                Long.BYTES * ChunkCodec.getRowCount(chunks) * columnCount + ChunkCodec.getByteCount(chunks),
+                () -> work.apply(chunks));
     }
 
     /** Returns the chunks of a single partition. One that would lose few rows is not encoded again. */

@@ -67,8 +67,12 @@ final class PartialResultReader {
         this.services = services;
         this.cache = cache;
 
-        partitioner =
-                new PartialResultPartitioner(fragments, services.resources().workers(), getPriority(0), keyHashFetcher);
+        partitioner = new PartialResultPartitioner(
+                fragments,
+                services.resources().workers(),
+                services.resources().memory(),
+                getPriority(0),
+                keyHashFetcher);
     }
 
     WorkerPool.Priority getPriority(long baseRowCount) {

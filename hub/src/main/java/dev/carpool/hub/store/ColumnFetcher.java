@@ -7,6 +7,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.engine.compute.WorkerPool;
+import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.engine.table.ColumnSegment;
 import dev.carpool.engine.table.TableReplica;
 import dev.carpool.hub.link.SiteGateway;
@@ -63,6 +64,7 @@ final class ColumnFetcher {
     private final Database database;
     private final SiteGateway gateway;
     private final WorkerPool workers;
+    private final MemoryPool memory;
     private final BackgroundGate backgroundGate;
     private final StoreClock clock;
     private final ColumnEstimator estimator;
@@ -109,6 +111,7 @@ final class ColumnFetcher {
         this.database = services.database();
         this.gateway = services.gateway();
         this.workers = services.workers();
+        this.memory = services.evaluator().getMemory();
         this.clock = services.clock();
         this.backgroundGate = backgroundGate;
         this.estimator = estimator;
@@ -330,13 +333,16 @@ final class ColumnFetcher {
         Metrics.counter("carpool.store.updates", "route", "Columns").increment();
         site.observeIncarnation(transfer.incarnation());
         if (transfer.incarnation() == state.incarnation()) {
-            long rowCount = addSegments(
-                    state,
-                    request,
-                    ranges,
-                    new ColumnTransferDecoder(
-                            database, catalog.getTable(request.table()), request, models, transfer.chunks()),
-                    isAwaited);
+            long rowCount;
+            try (MemoryPool.Reservation _ = TransferDecoding.accountColumns(memory, byteCount)) {
+                rowCount = addSegments(
+                        state,
+                        request,
+                        ranges,
+                        new ColumnTransferDecoder(
+                                database, catalog.getTable(request.table()), request, models, transfer.chunks()),
+                        isAwaited);
+            }
             TableReplica replica = site.getState().getTable(request.table());
             if (!replica.getHeldDates(replica.getLog().startVersions().keySet()).equals(IntRanges.ALL)) {
                 modelCache.putModels(key, models);
@@ -371,7 +377,13 @@ final class ColumnFetcher {
                 Supplier<Segment> decodeRange = () -> decoder.decodeRange(range.given()
                         .map(given -> replica.applyChanges(table, given, request.version()))
                         .orElse(null));
-                Segment rows = backgroundGate.call(isAwaited, () -> workers.call(range.estimatedBytes(), decodeRange));
+                Segment rows = backgroundGate.call(
+                        isAwaited,
+                        () -> TransferDecoding.decodeRows(
+                                memory,
+                                decoder.countNextRows(),
+                                request.getColumns().size(),
+                                () -> workers.call(range.estimatedBytes(), decodeRange)));
                 ColumnSegment segment = new ColumnSegment(range.dates(), request.version(), rows);
                 segment.markRead(clock.getNanos());
                 site.addSegment(state.incarnation(), request.table(), segment);

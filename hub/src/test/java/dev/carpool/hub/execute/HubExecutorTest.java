@@ -59,6 +59,7 @@ import dev.carpool.transport.security.CertificateAuthority;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
@@ -399,6 +400,26 @@ class HubExecutorTest {
 
         assertThat(readRows(startQuery(1, SUM_SQL, null).join())).containsExactly(List.of("3 3"));
         assertThat(requests.stream().anyMatch(RunPartition.class::isInstance)).isEqualTo(runsOnSecondHub);
+    }
+
+    @Test
+    void partitioningWaitsWhileOtherDecodedRowsFillItsLimit() {
+        partitioning = createPartitioning(0);
+        openWindow(1, IntRanges.of(3));
+
+        CompletableFuture<RunQuery.Reply> reply = PartialResultPartitioner.LIMITER.call(Long.MAX_VALUE, () -> {
+            CompletableFuture<RunQuery.Reply> started = startQuery(1, SUM_SQL, null);
+            while (!started.isDone()
+                    && Thread.getAllStackTraces().values().stream()
+                            .flatMap(Arrays::stream)
+                            .noneMatch(frame -> frame.getMethodName().contains("limitDecoding"))) {
+                Thread.onSpinWait();
+            }
+            assertThat(started).isNotDone();
+            return started;
+        });
+
+        assertThat(readRows(reply.join())).containsExactly(List.of("3 3"));
     }
 
     /** hub-2 announces its aggregate rows, and then its only worker is blocked, so every partition waits for it. */

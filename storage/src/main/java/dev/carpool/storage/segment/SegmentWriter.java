@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SegmentWriter {
     private static final SecureRandom ID_GENERATOR = new SecureRandom();
-    private static final int MAX_BLOCK_ROWS = 400_000;
+    public static final int MAX_BLOCK_ROWS = 400_000;
     private static final int MAX_CARRIED_ROWS = 4096;
     private static final int MAX_BLOCK_BYTES = 48 << 20;
 

@@ -12,8 +12,9 @@ import dev.carpool.storage.segment.SegmentWriter;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.multiset.MultisetCodec;
 import dev.carpool.transport.protocol.ColumnRequest;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Iterator;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -30,7 +31,7 @@ public final class ColumnTransferDecoder {
     private final TransferColumns columns;
     private final TransferModels models;
     private final MultisetCodec codec;
-    private final Iterator<byte[]> chunks;
+    private final Deque<byte[]> chunks;
 
     /** The cluster column of the last range, which saves the next one the search. */
     private @Nullable String clusterName;
@@ -50,7 +51,7 @@ public final class ColumnTransferDecoder {
         this.codec = models.startDecoding(
                 columns.getSchema(),
                 !chunks.isEmpty() && TransferChunk.decode(chunks.getFirst()).continuesModels());
-        this.chunks = chunks.iterator();
+        this.chunks = new ArrayDeque<>(chunks);
     }
 
     /**
@@ -80,6 +81,19 @@ public final class ColumnTransferDecoder {
         return rows;
     }
 
+    /** Returns the number of rows that the next {@link #decodeRange} will return. */
+    public long countNextRows() {
+        long rowCount = 0;
+        for (byte[] bytes : chunks) {
+            TransferChunk next = TransferChunk.decode(bytes);
+            rowCount += next.rowCount();
+            if (next.endsRange()) {
+                break;
+            }
+        }
+        return rowCount;
+    }
+
     private void readSortedRows(Segment given, Consumer<ColumnBatch> consumer) {
         // DuckDB would drop the error code of a failure in its table function.
         given.verify();
@@ -99,7 +113,7 @@ public final class ColumnTransferDecoder {
     }
 
     private TransferChunk readChunk() {
-        TransferChunk chunk = TransferChunk.decode(chunks.next());
+        TransferChunk chunk = TransferChunk.decode(chunks.remove());
         models.addChunk(chunk);
         return chunk;
     }
