@@ -11,3 +11,5 @@
 **Rejected:** Covering only the sites that are connected or have started. `cluster up` asks for the confirmation while sites are still queued, and some store is nearly always offline, so one command would rarely suffice.
 
 **Test:** `SignedStateRestoreIT.confirmationDoesNotCoverALaterRestoreOfAnOfflineSite` and `StoreRestoreTest.clusterConfirmationCoversOnlyAnEarlierRestore`.
+
+**Open (A11):** A rename changes only the directory's change time, which the site's own first write replaces. `SignedStateRestoreIT.confirmationDoesNotCoverACopyThatIsLaterRenamedIntoPosition` is expected to fail.

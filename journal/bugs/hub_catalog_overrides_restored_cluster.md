@@ -7,7 +7,7 @@
 **Cause:** A hub's saved catalog lies outside its data directory, and outlived it.
 
 **Fix:** A hub with an empty data directory starts from the catalog of its `node.json`, and gets any newer one from the
-leader. Hubs that keep their data still pass their catalog on, so a restore must empty or restore them too.
+leader. [Hubs that keep their data](intact_hubs_repeat_drop.md) are a separate case.
 
 **What failed on the way:** Nothing.
 

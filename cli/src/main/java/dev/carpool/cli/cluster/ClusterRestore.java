@@ -3,6 +3,7 @@ package dev.carpool.cli.cluster;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.membership.RestoreService;
+import dev.carpool.core.catalog.SchemaDrops;
 import dev.carpool.core.config.Role;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.Topology;
@@ -56,6 +57,7 @@ public final class ClusterRestore {
                     "The nodes of a cluster with --wan cannot be changed");
             printNodes(preview.status(), planned);
             printUsers(preview, spec);
+            checkDrops(preview.status().droppedNames(), spec);
             if (isDryRun) {
                 return;
             }
@@ -91,6 +93,20 @@ public final class ClusterRestore {
                                     .formatted(siteVersion, isLocal ? "set-schema" : "apply"));
                 }
             }
+        }
+    }
+
+    /** A schema file that still declares a dropped name shows that the restore is meant to bring it back. */
+    private void checkDrops(List<String> droppedNames, ClusterSpec spec) throws IOException {
+        for (String name : droppedNames) {
+            ClusterSpec.require(
+                    !SchemaDrops.listNames(ClusterDirectory.parseCatalog(spec)
+                                    .getSnapshot()
+                                    .tables())
+                            .contains(name),
+                    "A hub has a later schema that drops %s, which %s declares. To keep its values, restore the hubs too, or start them with empty data directories on the node.json of the backup, and restart the coordinators. To drop it again, remove it from that file"
+                            .formatted(name, spec.schema()));
+            output.accept("Schema: drop " + name);
         }
     }
 

@@ -14,6 +14,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores of both coordinators and hubs, after which only the sites have the later configuration. */
 class SignedStateRestoreIT extends RestoreTestBase {
@@ -79,6 +80,33 @@ class SignedStateRestoreIT extends RestoreTestBase {
                 .hasMessageContaining("A site has catalog_version=2");
         addColumns(original, "note text, discount integer");
         addColumns(original, "note text, discount integer, other text");
+        assertThat(testing.querySum()).isEqualTo(1);
+    }
+
+    @Test
+    void intactHubDoesNotRepeatADropThatTheRestoreUndoes() throws Exception {
+        List<String> restoredNames = List.of(COORDINATOR, "site-0", "site-1");
+        for (String name : List.of("hub-1", COORDINATOR, "site-0", "site-1")) {
+            backUpNode(name);
+        }
+        Path schemaFile = testing.clusterDirectory.getSchemaFile();
+        String original = Files.readString(schemaFile);
+        Path reduced = Files.writeString(directory.resolve("next.sql"), original.replace("amount bigint,", ""));
+        new ClusterSchema(testing.clusterDirectory, _ -> {}).setSchema(reduced, Map.of(), false, true);
+        testing.cluster.stop();
+        for (String name : restoredNames) {
+            restoreNode(name);
+        }
+        Files.writeString(schemaFile, original);
+        startUnconfirmed(List.of("hub-1", COORDINATOR, "site-0", "site-1"));
+
+        assertThatThrownBy(() -> confirmRestore(null, false)).hasMessageContaining("drops column sales.amount");
+
+        testing.cluster.stopNode(getNode("hub-1"));
+        testing.cluster.stopNode(getNode(COORDINATOR));
+        restoreNode("hub-1");
+        startUnconfirmed(CENTRAL_NAMES);
+        confirmRestore(null, false);
         assertThat(testing.querySum()).isEqualTo(1);
     }
 
@@ -149,13 +177,25 @@ class SignedStateRestoreIT extends RestoreTestBase {
 
     @Test
     void confirmationDoesNotCoverALaterRestoreOfAnOfflineSite() throws Exception {
+        verifyLaterRestoreNeedsRecovery(true);
+    }
+
+    @Test
+    @ExpectedToFail(value = "confirmation_covers_later_site_restore", withExceptions = AssertionError.class)
+    void confirmationDoesNotCoverACopyThatIsLaterRenamedIntoPosition() throws Exception {
+        verifyLaterRestoreNeedsRecovery(false);
+    }
+
+    private void verifyLaterRestoreNeedsRecovery(boolean isDeclared) throws Exception {
         backUpNode("site-1");
         testing.cluster.stopNode(getNode("site-1"));
         confirmRestore(null, false);
 
         restoreNode("site-1");
         Path siteDirectory = testing.clusterDirectory.getNodeDirectory("site-1");
-        new RestoreDetector(siteDirectory.resolve(ClusterDirectory.BOOTSTRAP_MARKER)).markRestored();
+        if (isDeclared) {
+            new RestoreDetector(siteDirectory.resolve(ClusterDirectory.BOOTSTRAP_MARKER)).markRestored();
+        }
         Thread starter = Thread.ofVirtual().start(() -> startNode("site-1"));
         awaitSignedChange("site-1");
 

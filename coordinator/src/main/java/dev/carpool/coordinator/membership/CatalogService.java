@@ -207,6 +207,16 @@ public final class CatalogService {
                 .filter(newest -> newest.version() > logged.version() && newest.descendsFrom(logged.computeId()));
     }
 
+    /** Names the tables and columns that the log has, and that are missing from a hub's later catalog. */
+    List<String> listLostDrops() {
+        CatalogSnapshot logged = log.getTable().findCatalog().orElse(catalog.getSnapshot());
+        return findLostCatalog()
+                .map(later -> SchemaDrops.listDrops(logged.tables(), later).stream()
+                        .filter(name -> !SchemaDrops.listNames(later.tables()).contains(name))
+                        .toList())
+                .orElse(List.of());
+    }
+
     /** The first leader of a log without a catalog commits its own. One thread calls this, once the log has caught up. */
     void runStep(boolean isLeader) {
         boolean isMissing = applyLoggedCatalog().isEmpty();

@@ -3,7 +3,9 @@ package dev.carpool.coordinator.membership;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.Node;
 import dev.carpool.core.config.NodeAddress;
+import dev.carpool.core.config.Shard;
 import dev.carpool.core.config.Topology;
 import dev.carpool.protocol.HubCopies;
 import java.util.ArrayList;
@@ -57,8 +59,15 @@ public record ClusterCopies(
         SortedMap<String, String> reasons = new TreeMap<>();
         reportsByHub.forEach((hub, report) -> {
             long pageCount = reportsByHub.size() > 1 ? countPagesWithoutCopy(hub, Set.of(hub)) : 0;
+            long unfilledCount = Shard.getSites(topology.shards().stream()
+                            .filter(shard -> shard.id() != Shard.REFERENCE_ID
+                                    && shard.replicas().contains(hub)))
+                    .subtract(report.filledSites())
+                    .getSize();
             if (report.refillReason() != null) {
                 reasons.put(hub, report.refillReason());
+            } else if (unfilledCount > 0) {
+                reasons.put(hub, "%s the retained data: site_count=%d".formatted(Node.REFILL_REASON, unfilledCount));
             } else if (pageCount > 0) {
                 reasons.put(hub, "has the only known copy of %d result pages".formatted(pageCount));
             }

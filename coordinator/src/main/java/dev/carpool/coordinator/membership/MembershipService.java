@@ -81,8 +81,8 @@ public final class MembershipService implements AutoCloseable {
         this.log = log;
         this.holdsTableFiles = holdsTableFiles;
         evidence = new RestoreEvidence(config.name(), topology);
-        restores = new RestoreService(log, topology, evidence, clock);
         catalog = new CatalogService(LiveCatalog.from(config.catalog()), log, topology, hubs);
+        restores = new RestoreService(log, topology, evidence, catalog, clock);
         hiddenDates = new HiddenDateConverter(log, catalog, config.settings().get(SiteSettings.SITE_HISTORY_RETENTION));
         resultCopies = new ResultCopies(hubs);
         copyMonitor = new CopyMonitor(config.name(), hubs, peers, refillReason);

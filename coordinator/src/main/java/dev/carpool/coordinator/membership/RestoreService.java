@@ -24,6 +24,7 @@ public final class RestoreService {
     private final QueryLog log;
     private final LiveTopology topology;
     private final RestoreEvidence evidence;
+    private final CatalogService catalog;
     private final InstantSource clock;
 
     /**
@@ -33,9 +34,14 @@ public final class RestoreService {
      * @param topology the newest nodes that a coordinator or hub has
      * @param joiningSites those of its sites that snapshots do not cover
      * @param nodesAhead the nodes that have a change which the log lacks
+     * @param droppedNames the tables and columns of the log that a hub's later catalog drops
      */
     public record Status(
-            @Nullable String reason, Topology topology, IntRanges joiningSites, SortedSet<String> nodesAhead) {
+            @Nullable String reason,
+            Topology topology,
+            IntRanges joiningSites,
+            SortedSet<String> nodesAhead,
+            List<String> droppedNames) {
         /** Returns the sites of the topology and of nodesAhead. */
         IntRanges listKnownSites() {
             return topology.getSiteIds()
@@ -44,7 +50,13 @@ public final class RestoreService {
         }
     }
 
-    RestoreService(QueryLog log, LiveTopology topology, RestoreEvidence evidence, InstantSource clock) {
+    RestoreService(
+            QueryLog log,
+            LiveTopology topology,
+            RestoreEvidence evidence,
+            CatalogService catalog,
+            InstantSource clock) {
+        this.catalog = catalog;
         this.log = log;
         this.topology = topology;
         this.evidence = evidence;
@@ -67,7 +79,12 @@ public final class RestoreService {
             nodesAhead = evidence.getNodesAhead(report -> !state.coversReport(report));
         }
         LiveTopology.Versioned newest = getNewestTopology();
-        return new Status(log.findRestoreReason().orElse(null), newest.topology(), newest.joiningSites(), nodesAhead);
+        return new Status(
+                log.findRestoreReason().orElse(null),
+                newest.topology(),
+                newest.joiningSites(),
+                nodesAhead,
+                catalog.listLostDrops());
     }
 
     /**

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.config.NodeAddress;
+import dev.carpool.core.config.Shard;
 import dev.carpool.core.config.Topology;
 import dev.carpool.protocol.HubCopies;
 import dev.carpool.protocol.HubCopies.PeerPages;
@@ -86,6 +87,15 @@ class ClusterCopiesTest {
                     copies.checkRetainedData(Set.of("a2", "b1"), SITE);
                 })
                 .doesNotThrowAnyException();
+    }
+
+    @Test
+    void replicaIsPendingUntilItIsFilled() {
+        Topology topology = copies.topology().withShards(List.of(new Shard(1, 1, SITE, List.of("a1", "b1"))));
+        reportSites("a1", SITE, IntRanges.EMPTY);
+
+        assertThat(new ClusterCopies(topology, hubs, coordinators).describeCopyingNodes())
+                .containsOnlyKeys("b1");
     }
 
     private void reportPages(String hub, long epoch, int unverifiedCount, PeerPages... peers) {

@@ -36,6 +36,16 @@ public final class SchemaDrops {
         return dropVersions;
     }
 
+    /** Names the given tables and their columns, in the form of {@link #listDrops}. */
+    public static List<String> listNames(List<TableSchema> tables) {
+        return tables.stream()
+                .flatMap(table -> Stream.concat(
+                        Stream.of("table " + table.declaredName()),
+                        table.columns().stream()
+                                .map(column -> "column %s.%s".formatted(table.declaredName(), column.declaredName()))))
+                .toList();
+    }
+
     /** Lists the given tables, and their columns, that next lacks. */
     public static List<String> listDrops(List<TableSchema> tables, CatalogSnapshot next) {
         return tables.stream()

@@ -3,6 +3,7 @@ package dev.carpool.storage.version;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.CatalogSnapshot;
+import dev.carpool.core.catalog.SchemaDrops;
 import dev.carpool.storage.Database;
 import java.time.Duration;
 import java.time.Instant;
@@ -100,7 +101,22 @@ public final class StoreLifecycle {
             if (writer.hasUnreplayedCommits()) {
                 health.checkAvailable();
             }
+            if (restoreGuard.isRestored() && tables.getState().isLoaded() && !writer.isFenced()) {
+                checkNoDrops(catalog);
+            }
             prepareTables(catalog);
+        }
+    }
+
+    /** The restore may be meant to undo a drop, which a hub that was not restored would otherwise repeat. */
+    private void checkNoDrops(CatalogSnapshot catalog) {
+        List<String> drops =
+                SchemaDrops.listDrops(options.withCatalog(tables.getCatalog()).getTables(), catalog);
+        if (!drops.isEmpty()) {
+            throw new CarpoolException(
+                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "This site was restored, and keeps %s until its restore is confirmed or accepted"
+                            .formatted(String.join(", ", drops)));
         }
     }
 
