@@ -6,7 +6,7 @@
 
 **Cause:** These are PostgreSQL's readings of a number without a unit. The check against them required only one unit in the whole text.
 
-**Fix:** Each number needs its own unit, unless it is whole days before a time. A decimal comma, a point before a colon, and negative days before an unsigned time are refused. A stored default keeps its value.
+**Fix:** Each number needs its own unit, unless it is whole days before a time. A decimal comma, a point before a colon, negative days before an unsigned time, and Go's `-1h30m` are refused. A stored default keeps its value.
 
 **What failed on the way:** The first check still accepted `1.02:03:04`.
 

@@ -68,7 +68,7 @@ final class Absences {
                 (missingColumns.contains(column) ? missing : present).add(AbsentTables.getName(table.schema(), column));
             }
         }
-        // A table with a namesake has arrived, but the site cannot tell whether its rows are those that the schema
+        // A name with a namesake has arrived, but the site cannot tell whether its values are those that the schema
         // means.
         updateDeadlines(Stream.concat(present.stream(), catalog.namesakes().keySet().stream())
                 .collect(Collectors.toSet()));

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * What PostgreSQL says about the site's tables, in one snapshot. A table that the source lacks is not listed.
  *
  * @param unloggedNames the declared names of the tables that PostgreSQL cannot replicate, which are not listed either
- * @param namesakes by the declared name of a table that the source lacks, its name in another schema or letter case
+ * @param namesakes by the declared name of a table or column that the source lacks, its name in another schema or letter case
  * @param isStandbyCandidate whether {@code synchronous_standby_names} may match the site's replication connection
  * @param hasWalLimit whether {@code max_slot_wal_keep_size} is set
  * @param sessionDefaults the settings that are checked only when a session starts: read-only mode and time zones

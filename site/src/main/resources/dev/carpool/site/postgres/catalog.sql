@@ -183,6 +183,12 @@ SELECT json_build_object(
             SELECT min(format('%I.%I', nspname, relname)) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
             WHERE lower(relname) = lower(d.name COLLATE "C") AND relkind IN ('r', 'p', 'v', 'm', 'f')
               AND nspname !~ '^pg_' AND nspname <> 'information_schema') AS sql_name
-        FROM declared d WHERE d.name NOT IN (SELECT name FROM found) OFFSET 0) candidates WHERE sql_name IS NOT NULL),
+        FROM declared d WHERE d.name NOT IN (SELECT name FROM found)
+        UNION ALL
+        SELECT t.name || '.' || column_name, min(format('%s.%I', t.oid::regclass, attname))
+        FROM found t CROSS JOIN unnest(column_names) column_name
+        JOIN pg_attribute ON attrelid = t.oid AND attnum > 0 AND lower(attname) = lower(column_name COLLATE "C")
+        GROUP BY 1 HAVING NOT bool_or(attname = column_name::name)
+        OFFSET 0) candidates WHERE sql_name IS NOT NULL),
     'tables', (SELECT coalesce(json_object_agg(name, to_jsonb(tables) - 'name'), '{}') FROM tables))
 FROM lower(current_setting('synchronous_standby_names')) AS names

@@ -156,6 +156,18 @@ class AbsencesTest extends TestingSourceBase {
         assertThat(readValues("returns", "id")).isEmpty();
     }
 
+    @Test
+    void refusesAnAddedColumnInAnotherLetterCase() throws SQLException {
+        startWithAdditions();
+
+        site.execute("ALTER TABLE sales ADD \"Discount\" int DEFAULT 3");
+        assertRefused("sales", "discount");
+        assertThat(site.source.getWarnings()).anyMatch(warning -> warning.contains("sales.\"Discount\""));
+
+        site.execute("ALTER TABLE sales RENAME \"Discount\" TO discount");
+        assertThat(readValues("sales", "discount")).containsExactly("3");
+    }
+
     private void startWithAdditions() throws SQLException {
         createSite(SALES);
         site.execute("INSERT INTO sales VALUES (1)");

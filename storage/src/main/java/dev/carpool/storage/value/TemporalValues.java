@@ -19,8 +19,10 @@ final class TemporalValues {
     private static final Set<String> UTC_NAMES = Set.of("z", "utc", "gmt");
     private static final Pattern UNIT_OR_CLOCK = Pattern.compile("[a-zA-Z:]");
     static final Pattern LONG_CLOCK_FIELD = Pattern.compile(":\\d{3}");
-    /** PostgreSQL ends a field at a decimal comma, and at the colon of .NET's {@code 1.02:03:04}. */
-    private static final Pattern MISREAD_SEPARATOR = Pattern.compile("(?<![a-zA-Z]),\\d|\\.\\d*+:");
+    /** PostgreSQL ends a field at a decimal comma, and at the colon of .NET's {@code 1.02:03:04}. It applies the sign of
+     * Go's {@code -1h30m} only to the hours. */
+    private static final Pattern MISREAD_SEPARATOR =
+            Pattern.compile("(?<![a-zA-Z]),\\d|\\.\\d*+:|^\\s*+-[\\d.]++[a-zA-Z]++\\d");
     /**
      * A number that is followed neither by a unit nor, as whole days, by a time. A minus before such days may or may not
      * apply to an unsigned time.

@@ -16,6 +16,7 @@ final class CommitBatch {
 
     private final DuckDBConnection connection;
     private final ChangeWriter writer;
+    private final PartCommitter partCommitter;
     private final boolean isReplica;
     private final Map<String, Long> lastChangeVersions;
     private final Map<String, List<VersionedChange>> changesByTable = new TreeMap<>();
@@ -29,11 +30,16 @@ final class CommitBatch {
         void fillBatch(CommitBatch batch) throws SQLException;
     }
 
+    interface PartCommitter {
+        void commitPart() throws SQLException;
+    }
+
     interface ChangeWriter {
         void writeChanges(String table, List<VersionedChange> changes) throws SQLException;
     }
 
-    CommitBatch(DuckDBConnection connection, StoreState state, ChangeWriter writer) {
+    CommitBatch(DuckDBConnection connection, StoreState state, PartCommitter partCommitter, ChangeWriter writer) {
+        this.partCommitter = partCommitter;
         this.connection = connection;
         this.writer = writer;
         this.isReplica = state.identity().isReplica();
@@ -78,6 +84,14 @@ final class CommitBatch {
         changesByTable.clear();
         commits.clear();
         byteCount = 0;
+    }
+
+    /**
+     * Commits the flushed rows to DuckDB, which holds memory for each statement until then. No reader sees them before the
+     * store's progress has their version.
+     */
+    void commitPart() throws SQLException {
+        partCommitter.commitPart();
     }
 
     /** Flushes, and returns the progress of the tables. */

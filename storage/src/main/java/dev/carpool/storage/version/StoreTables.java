@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The store's durable content in DuckDB: the versioned tables, the idempotency keys and the {@link StoreState}. Each
- * method that writes is one transaction. The caller serializes these methods; the others are thread-safe.
+ * method that writes is atomic. The caller serializes these methods; the others are thread-safe.
  */
 final class StoreTables {
     private static final Logger LOGGER = LoggerFactory.getLogger(StoreTables.class);
@@ -49,6 +49,9 @@ final class StoreTables {
     private @Nullable CatalogSnapshot savedCatalog;
     private boolean hasStreamExceededMemory;
     private long nextFileDeletionVersion;
+    /** Whether a failure or a crash may have left rows of a version above the last commit. */
+    private boolean mayHavePartialCommit;
+
     private volatile Consumer<Change> changeObserver = _ -> {};
 
     /** The site's tables under one catalog. */
@@ -83,6 +86,7 @@ final class StoreTables {
                     table.addSignColumns(connection);
                 }
             });
+            mayHavePartialCommit = isReplica;
             if (storedFormatVersion <= EmptyRowGroupRepair.LAST_FORMAT_VERSION) {
                 saveState(EmptyRowGroupRepair.repairStore(database, state, getTables()));
             }
@@ -320,13 +324,31 @@ final class StoreTables {
             long closedBound,
             CommitBatch.Producer producer)
             throws SQLException {
-        CommitBatch batch = new CommitBatch(connection, state, (table, changes) -> {
+        CommitBatch batch = new CommitBatch(connection, state, () -> commitPart(connection), (table, changes) -> {
             changes.forEach(entry -> changeObserver.accept(entry.change()));
             Objects.requireNonNull(layout.writers.get(table)).apply(connection, changes);
             changeCounts.computeIfAbsent(table, _ -> new AtomicLong()).addAndGet(changes.size());
         });
         producer.fillBatch(batch);
         return state.withProgress(batch.finish(sourcePosition), closedBound).addMerges(batch.getMerges());
+    }
+
+    private void commitPart(DuckDBConnection connection) throws SQLException {
+        Objects.requireNonNull(largeValues).prepareCommit(connection);
+        mayHavePartialCommit = true;
+        connection.commit();
+    }
+
+    /** It precedes any other write, so no version that has such rows is ever closed. */
+    private void undoPartialCommit() {
+        if (mayHavePartialCommit && state.fenceReason() == null) {
+            database.runInTransaction(connection -> {
+                for (VersionedTable table : getTables()) {
+                    table.undoChangesAfter(connection, state.progress().commitVersion());
+                }
+            });
+            mayHavePartialCommit = false;
+        }
     }
 
     /** Runs a transaction that also saves the state that {@code body} returns. */
@@ -336,6 +358,7 @@ final class StoreTables {
 
     private void write(CatalogSnapshot catalog, Database.ConnectionFunction<StoreState> body) {
         try {
+            undoPartialCommit();
             state = database.callInTransaction(connection -> {
                 StoreState newState = body.apply(connection);
                 if (largeValues != null) {
@@ -348,6 +371,8 @@ final class StoreTables {
                 return newState;
             });
             savedCatalog = catalog;
+            // A fenced replica replaces all its rows before it serves again.
+            mayHavePartialCommit = false;
             if (largeValues != null) {
                 largeValues.confirmCommit();
             }

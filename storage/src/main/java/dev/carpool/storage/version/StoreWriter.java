@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
 final class StoreWriter implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(StoreWriter.class);
     private static final long MAX_PENDING_BYTES = 8 << 20;
+    private static final int BATCHES_PER_DUCKDB_TRANSACTION = 16;
 
     /** How far the persisted bound runs ahead of the closed version, so that frequent closes share one fsync. */
     private static final long CLOSED_BOUND_LEAD_MICROS = 1_000_000;
@@ -101,9 +102,13 @@ final class StoreWriter implements AutoCloseable {
             long version = queue.issueReplicatedVersion(commit);
             tables.applyStream(commit.sourcePosition(), tables.getState().closedBound(), batch -> {
                 mergeStartMicros.ifPresent(micros -> batch.addMerges(getMergeInterval(micros, version)));
-                for (Iterator<List<Change>> parts = batches.iterator(); parts.hasNext(); ) {
+                Iterator<List<Change>> parts = batches.iterator();
+                for (int count = 1; parts.hasNext(); count++) {
                     batch.addCommit(new Commit(version, 0, parts.next()));
                     batch.flush();
+                    if (count % BATCHES_PER_DUCKDB_TRANSACTION == 0) {
+                        batch.commitPart();
+                    }
                 }
             });
             queue.addReplicated(commit, List.of());

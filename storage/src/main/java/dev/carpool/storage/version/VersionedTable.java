@@ -169,6 +169,17 @@ public final class VersionedTable {
         }
     }
 
+    /** Restores a replica's rows at {@code version}. A restored row is not among the {@link #getUnchangedRowsSql} again. */
+    void undoChangesAfter(Connection connection, long version) throws SQLException {
+        Database.execute(connection, "DELETE FROM %s WHERE %s > %d".formatted(liveSql, ADDED, version));
+        RowInserts.insertRows(
+                connection,
+                liveSql,
+                "SELECT * EXCLUDE (%1$s) REPLACE (greatest(%2$s, %3$d) AS %2$s) FROM %4$s WHERE %1$s > %5$d"
+                        .formatted(REMOVED, ADDED, VersionedStore.IMPORT_VERSION + 1, historySql, version));
+        Database.execute(connection, "DELETE FROM %s WHERE %s > %d".formatted(historySql, REMOVED, version));
+    }
+
     void drop(Connection connection) throws SQLException {
         Database.execute(connection, "DROP TABLE IF EXISTS %s; DROP TABLE IF EXISTS %s".formatted(liveSql, historySql));
     }

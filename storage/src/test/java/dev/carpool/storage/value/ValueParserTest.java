@@ -121,6 +121,7 @@ class ValueParserTest {
             -1 02:03:04
             02:03,5
             1h30
+            -1h30m
             1 hour 30
             1 day 2 ago
             """)

@@ -25,6 +25,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rows that a replica cannot refuse, and that exceed its memory limit together. */
 class ReplicaMemoryTest {
@@ -57,6 +59,41 @@ class ReplicaMemoryTest {
 
         assertThat(Arrays.stream(versions).mapToObj(version -> queryValue("count(*)", "true", version)))
                 .containsExactly("9000", "6000", "3000");
+    }
+
+    @Test
+    void appliesATransactionOfManyBatches() {
+        int batchCount = 400;
+        copyRows(KEYED_SCHEMA, batchCount, id -> List.of("7", "" + id, "open", ""));
+
+        applyBatches(IntStream.range(0, batchCount).mapToObj(id -> List.of(createUpdate(id, "archived"))));
+
+        assertThat(queryValue("count(*)", "status = 'archived'", store.getLatestCommitVersion()))
+                .isEqualTo("" + batchCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noVersionHasAPartOfAFailedTransaction(boolean restarts) {
+        copyRows(KEYED_SCHEMA, 20, id -> List.of("7", "" + id, "open", "scan"));
+        long copyVersion = store.getLatestCommitVersion();
+        String valuesSql = "count(*) || min(status) || max(status) || min(scan)";
+
+        // The last update lacks its row.
+        assertFails(
+                ErrorCode.DATA_CORRUPTED,
+                "lacks an updated row",
+                () -> applyBatches(IntStream.rangeClosed(0, 20).mapToObj(id -> List.of(createUpdate(id, "archived")))));
+        if (restarts) {
+            closeStore();
+            openStore(KEYED_SCHEMA);
+        }
+
+        assertThat(queryValue(valuesSql, "true", copyVersion)).isEqualTo("20openopenscan");
+        assertThat(queryValue(valuesSql, "true", copyVersion + 1000)).isEqualTo("20openopenscan");
+        assertThat(store.countHistoryRows()).isZero();
+        assertThat(queryValue(valuesSql, "true", applyChanges(List.of(createUpdate(3, "paid")))))
+                .isEqualTo("20openpaidscan");
     }
 
     @Test
@@ -223,8 +260,11 @@ class ReplicaMemoryTest {
     }
 
     private long applyChanges(List<Change> changes) {
-        store.getApplier()
-                .applyReplicated(new ReplicatedCommit(0, 0, "stream"), OptionalLong.empty(), Stream.of(changes));
+        return applyBatches(Stream.of(changes));
+    }
+
+    private long applyBatches(Stream<List<Change>> batches) {
+        store.getApplier().applyReplicated(new ReplicatedCommit(0, 0, "stream"), OptionalLong.empty(), batches);
         return store.getLatestCommitVersion();
     }
 
