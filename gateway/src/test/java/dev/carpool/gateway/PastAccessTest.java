@@ -62,6 +62,9 @@ class PastAccessTest {
             GRANT SELECT ON t# TO g#; GRANT g# TO r#; ALTER ROLE r# NOINHERIT: ALTER ROLE r# INHERIT: TABLE t#: 72000
             GRANT SELECT ON t# TO g#; GRANT g# TO r#; ALTER ROLE r# NOINHERIT: SELECT 1: SET ROLE g#; TABLE t#: 00000
             GRANT SELECT ON t# TO PUBLIC: DROP ROLE r# | CREATE USER r# PASSWORD 'r#': TABLE t#: 72000
+            GRANT SELECT ON t# TO PUBLIC: DROP ROLE r#; CREATE USER r# PASSWORD 'r#': TABLE t#: 72000
+            GRANT SELECT (id) ON items TO r#: GRANT SELECT ON items TO r#: SELECT id FROM (SELECT id, price FROM items) i: 72000
+            GRANT SELECT (id) ON items TO r#; CREATE VIEW w# AS SELECT id, price FROM items: GRANT SELECT ON items TO r#: SELECT id FROM w#: 72000
             SELECT 1: ALTER TABLE t# OWNER TO r#: TABLE t#: 72000
             ALTER TABLE t# OWNER TO r#: ALTER TABLE t# OWNER TO g#; GRANT SELECT ON t# TO r#: TABLE t#: 00000
             GRANT SELECT ON s#.t TO r#: GRANT USAGE ON SCHEMA s# TO r#: TABLE s#.t: 72000

@@ -6,9 +6,11 @@ import static dev.carpool.gateway.TestingSessions.getSqlState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.coordinator.log.QueryTable;
+import dev.carpool.coordinator.log.ViewState;
 import dev.carpool.coordinator.roles.RoleState;
 import dev.carpool.core.Json;
 import dev.carpool.core.config.Privileges;
+import dev.carpool.core.config.Revocations;
 import dev.carpool.core.config.User;
 import dev.carpool.core.config.UserList;
 import dev.carpool.gateway.http.UserRoutes;
@@ -103,6 +105,64 @@ class UserIdentityTest {
                     .isEqualTo(current);
             assertThat(getTable().getUsers().revocations().getEntries()).hasSize(3);
         }
+    }
+
+    @Test
+    void restoredGrantsLackWhatNoInheritAndAMoveHaveTaken() throws SQLException {
+        createOwner();
+        try (Connection operator = connect("operator", "operator")) {
+            execute(
+                    operator,
+                    "CREATE SCHEMA private; GRANT USAGE ON SCHEMA private TO bob; GRANT SELECT ON budget TO partner, bob");
+            RoleState backup = getTable().getRoles();
+
+            execute(operator, "ALTER ROLE alex NOINHERIT; ALTER TABLE budget SET SCHEMA private");
+
+            Revocations revocations = getTable().getUsers().revocations();
+            RoleState current = getTable().getRoles();
+            assertThat(backup.applyRevocations(revocations, 0).grants())
+                    .map(grant -> grant.permission().grantee() + " "
+                            + grant.permission().kind())
+                    .containsExactlyInAnyOrder("readers SOURCE_TABLE", "partner VIEW", "bob SCHEMA", "bob SAVED_TABLE");
+            assertThat(current.applyRevocations(revocations, 0).grants()).hasSameSizeAs(backup.grants());
+        }
+    }
+
+    @Test
+    void objectWhoseOwnerHadChangedGoesToTheOperator() throws Exception {
+        createOwner();
+        assertThat(runQuery("alex", "first", "CREATE SCHEMA drafts; CREATE TABLE kept (id int)"))
+                .isEqualTo("00000");
+        RoleState backup = getTable().getRoles();
+        ViewState views = getTable().getViews();
+        List<String> ids = List.of(
+                views.viewsByName().get("budget").id(),
+                views.schemasByName().get("drafts").id(),
+                views.viewsByName().get("kept").id());
+
+        assertThat(runQuery(
+                        "operator", "operator", "ALTER TABLE budget OWNER TO bob; ALTER SCHEMA drafts OWNER TO bob"))
+                .isEqualTo("00000");
+        assertThat(ids)
+                .map(id -> backup.isOwnershipRevoked(id, getTable().getUsers().revocations()))
+                .containsExactly(true, true, false);
+
+        // A site reports that the lost cluster had also given the third object away.
+        assertThat(runQuery("operator", "operator", "ALTER TABLE budget OWNER TO alex"))
+                .isEqualTo("00000");
+        long version = getTable().getUsers().version();
+        getLiveUsers().addRevocations(Revocations.ofKeys(List.of(backup.getOwnershipKey(ids.getLast())), 1));
+        awaitLoggedVersion(version + 1);
+        assertThat(runQuery("alex", "first", "TABLE kept")).isEqualTo("42P01");
+        assertThat(runQuery("alex", "first", "TABLE budget")).isEqualTo("[7]");
+
+        assertThat(runQuery("operator", "operator", "ALTER TABLE kept OWNER TO alex"))
+                .isEqualTo("00000");
+        assertThat(putUsers(
+                        Stream.concat(getLiveUsers().get().users().stream(), Stream.of(createUser("other", "other")))
+                                .toList()))
+                .isEqualTo(200);
+        assertThat(runQuery("alex", "first", "TABLE kept")).isEqualTo("[]");
     }
 
     @Test

@@ -31,6 +31,7 @@ public sealed interface AccessChange {
             } else if (!current.ownerName().equals(ownerName)) {
                 View reassigned = current.withOwnerName(ownerName);
                 relations.getViews().put(current.name(), reassigned);
+                relations.getRoles().applyChange(new RoleChange.Transfer(current.id(), current.ownerName()));
                 relations
                         .getRoles()
                         .applyChange(new RoleChange.RevokeViews(
@@ -45,7 +46,10 @@ public sealed interface AccessChange {
         public void applyTo(RelationSet relations) {
             Schema schema = relations.getOwnedSchema(schemaName);
             relations.getRoles().checkMember(ownerName);
-            relations.getSchemas().put(schemaName, schema.withOwnerName(ownerName));
+            if (!schema.ownerName().equals(ownerName)) {
+                relations.getSchemas().put(schemaName, schema.withOwnerName(ownerName));
+                relations.getRoles().applyChange(new RoleChange.Transfer(schema.id(), schema.ownerName()));
+            }
         }
     }
 

@@ -6,6 +6,7 @@ import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.roles.Authorization;
 import dev.carpool.coordinator.roles.Grant;
 import dev.carpool.coordinator.roles.Permission;
+import dev.carpool.coordinator.roles.Privilege;
 import dev.carpool.coordinator.roles.ResultScope;
 import dev.carpool.coordinator.roles.Rights;
 import dev.carpool.coordinator.roles.RoleChange;
@@ -13,10 +14,12 @@ import dev.carpool.coordinator.roles.RoleDirectory;
 import dev.carpool.coordinator.roles.RoleEditor;
 import dev.carpool.coordinator.roles.RoleStatements;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.query.Schema;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -88,15 +91,35 @@ final class TransactionRoles {
 
     /** Revokes the grants on dropped objects, so that a restore brings those back without them. */
     void revokeObjectGrants(Set<String> objectIds) {
-        Predicate<Permission> isDropped =
-                permission -> permission.hasOwnedObject() && objectIds.contains(permission.objectId());
+        editGrants(
+                permission -> permission.hasOwnedObject() && objectIds.contains(permission.objectId()),
+                RoleEditor::removeAllGrants);
+    }
+
+    /** Keeps a restore from returning a moved relation to the grantees that cannot use its new schema. */
+    void reissueGrantsOfMovedRelation(String relationId, Schema schema) {
+        editGrants(
+                permission -> permission.hasOwnedObject()
+                        && permission.objectId().equals(relationId)
+                        && !canUseSchema(permission.grantee(), schema),
+                RoleEditor::reissueGrants);
+    }
+
+    private boolean canUseSchema(String grantee, Schema schema) {
+        Rights rights = committed.getRights(grantee);
+        return rights.isOwner(schema.ownerName())
+                || rights.hasGrant(Permission.ObjectKind.SCHEMA, schema.id(), Privilege.USAGE);
+    }
+
+    /** A transaction that has no such grant stays one of views alone. */
+    private void editGrants(Predicate<Permission> condition, BiConsumer<RoleEditor, Predicate<Permission>> edit) {
         if (editor == null
-                && committed.getState().grants().stream().map(Grant::permission).anyMatch(isDropped)) {
+                && committed.getState().grants().stream().map(Grant::permission).anyMatch(condition)) {
             editor = service.createEditor(committed);
         }
         if (editor != null) {
             edited = null;
-            editor.removeAllGrants(isDropped);
+            edit.accept(editor, condition);
         }
     }
 

@@ -196,6 +196,11 @@ public sealed interface ViewChange {
             }
             relations.checkNewName(schemaName, localName);
             relations.moveRelation(current, schemaName, localName);
+            if (!schemaName.equals(current.schemaName())) {
+                relations
+                        .findSchema(schemaName)
+                        .ifPresent(schema -> relations.getRoles().reissueGrantsOfMovedRelation(current.id(), schema));
+            }
         }
 
         @Override

@@ -452,7 +452,9 @@ public final class QueryTable {
                 .applyRevocations(users.revocations(), nextQueryId);
         remainingNames.addAll(roles.rolesByName().keySet());
         ViewState previousViews = views;
-        users.findFirstOperatorName().ifPresent(name -> views = views.reassignViews(remainingNames, name));
+        users.findFirstOperatorName()
+                .ifPresent(name -> views = views.reassignViews(
+                        remainingNames, id -> roles.isOwnershipRevoked(id, users.revocations()), name));
         followObjects(previousViews);
     }
 

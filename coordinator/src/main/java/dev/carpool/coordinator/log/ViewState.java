@@ -165,14 +165,16 @@ public record ViewState(
         return selected;
     }
 
-    /** Gives newOwnerName each object whose owner is not in remainingNames, so that no later user of that name owns it. */
-    ViewState reassignViews(Set<String> remainingNames, String newOwnerName) {
+    /** Gives newOwnerName each object whose owner is not in remainingNames, so that no later user of that name owns it, or whose ownership is revoked. */
+    ViewState reassignViews(Set<String> remainingNames, Predicate<String> isRevokedId, String newOwnerName) {
         Map<String, View> views = new TreeMap<>(viewsByName);
-        views.replaceAll(
-                (_, view) -> remainingNames.contains(view.ownerName()) ? view : view.withOwnerName(newOwnerName));
+        views.replaceAll((_, view) -> remainingNames.contains(view.ownerName()) && !isRevokedId.test(view.id())
+                ? view
+                : view.withOwnerName(newOwnerName));
         Map<String, Schema> schemas = new TreeMap<>(schemasByName);
-        schemas.replaceAll((_, schema) ->
-                remainingNames.contains(schema.ownerName()) ? schema : schema.withOwnerName(newOwnerName));
+        schemas.replaceAll((_, schema) -> remainingNames.contains(schema.ownerName()) && !isRevokedId.test(schema.id())
+                ? schema
+                : schema.withOwnerName(newOwnerName));
         return views.equals(viewsByName) && schemas.equals(schemasByName)
                 ? this
                 : createNext(views, schemas, true, 0, 0);

@@ -12,16 +12,19 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
-import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.Namespace;
 import dev.carpool.core.query.RoleContext;
 import dev.carpool.core.query.View;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Refuses an as_of_version unless the reader could itself have read all that the query reads, from that version until now.
@@ -29,15 +32,24 @@ import java.util.Set;
  */
 record PastAccessCheck(QueryLog log, RoleService roles, Catalog catalog) {
     /** The part of a site or reference table that a query reads. */
-    private record SourceRead(TableSchema table, List<String> columnNames, IntRanges sites) {
+    private record SourceRead(TableSchema table, Set<String> columnNames, IntRanges sites) {
         boolean isPermitted(Rights rights) {
             return rights.getPrivileges().allowsColumns(table.declaredName(), columnNames)
                     && (table.isReference() || rights.getTableSites(table).containsAll(sites));
         }
     }
 
-    /** Throws SNAPSHOT_TOO_OLD. The log refuses the submission if the rights have changed since namespace was resolved. */
-    void checkQuery(Requester requester, Namespace namespace, CompiledQuery query, long version) {
+    /**
+     * Throws SNAPSHOT_TOO_OLD. The log refuses the submission if the rights have changed since namespace was resolved.
+     *
+     * @param getInputs returns the relations that the query itself names
+     */
+    void checkQuery(
+            Requester requester,
+            Namespace namespace,
+            CompiledQuery query,
+            Supplier<Map<String, View.Input>> getInputs,
+            long version) {
         RoleDirectory directory = roles.getDirectory();
         String userName = requester.user().name();
         // Only an operator can set a role that its own transaction has created.
@@ -48,13 +60,25 @@ record PastAccessCheck(QueryLog log, RoleService roles, Catalog catalog) {
         Rights reader = directory.getRights(userName, requester.roleName());
         Map<String, RoleContext.Reader> owners =
                 namespace.roles() == null ? Map.of() : namespace.roles().ownersByName();
+        // The fragments lack the site and date columns of their filters, so the columns come from the texts.
+        Map<String, Set<String>> columnsByTable = new HashMap<>();
+        Stream.concat(
+                        Stream.of(getInputs.get()),
+                        namespace.views().values().stream().map(View::inputs))
+                .flatMap(inputs -> inputs.entrySet().stream())
+                .filter(input -> !input.getValue().isView())
+                .forEach(input -> columnsByTable
+                        .computeIfAbsent(input.getKey(), _ -> new HashSet<>())
+                        .addAll(input.getValue().usedColumnNames()));
         List<SourceRead> sourceReads = new ArrayList<>();
-        PastVersionCheck.indexReadColumns(query).forEach((tableName, columnNames) -> {
+        PastVersionCheck.indexReadColumns(query).keySet().forEach(tableName -> {
             TableSchema table = catalog.getTable(tableName);
-            sourceReads.add(createRead(reader, table, columnNames));
+            Set<String> columnNames = columnsByTable.getOrDefault(table.declaredName(), Set.of());
+            sourceReads.add(new SourceRead(table, columnNames, reader.getTableSites(table)));
             owners.forEach((ownerName, owner) -> {
                 if (owner.privileges().allowsColumns(table.declaredName(), List.of())) {
-                    sourceReads.add(createRead(directory.getRights(ownerName), table, columnNames));
+                    sourceReads.add(new SourceRead(
+                            table, columnNames, directory.getRights(ownerName).getTableSites(table)));
                 }
             });
         });
@@ -86,16 +110,5 @@ record PastAccessCheck(QueryLog log, RoleService roles, Catalog catalog) {
                                                     .formatted(requester.roleName())
                                             : "a view that needs its owner's rights has no past versions"));
         }
-    }
-
-    /** A column that the role cannot see is one that the compiler has added, or that another role reads. */
-    private static SourceRead createRead(Rights rights, TableSchema table, Set<String> storedColumnNames) {
-        return new SourceRead(
-                table,
-                rights.getPrivileges().filterColumns(table).stream()
-                        .filter(column -> storedColumnNames.contains(column.name()))
-                        .map(ColumnSchema::declaredName)
-                        .toList(),
-                rights.getTableSites(table));
     }
 }

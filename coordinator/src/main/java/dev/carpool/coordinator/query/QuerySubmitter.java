@@ -235,7 +235,13 @@ final class QuerySubmitter {
         try {
             CompiledQuery compiled = CarpoolException.joinOrThrow(compiler.compileForAdmission(submission));
             if (request.isPast()) {
-                pastAccess.checkQuery(requester, resolution.namespace(), compiled, request.pinnedVersion());
+                pastAccess.checkQuery(
+                        requester,
+                        resolution.namespace(),
+                        compiled,
+                        () -> CarpoolException.joinOrThrow(compiler.describe(submission.sql(), submission.context()))
+                                .inputs(),
+                        request.pinnedVersion());
             }
             admission.admitCompiledQuery(submission, compiled);
             CarpoolException.joinOrThrow(log.append(new Command.Submit(submission, log.getMinQueryId())));

@@ -23,7 +23,10 @@ public sealed interface AccessFact {
 
     /** The attributes of an existing role. */
     record RoleAttributes(
-            String name, boolean inherits, @Nullable IntRanges sites) implements AccessFact {
+            String name,
+            long id,
+            boolean inherits,
+            @Nullable IntRanges sites) implements AccessFact {
         Role toRole() {
             Role.Builder role = new Role.Builder(name);
             role.inherits = inherits;
@@ -51,7 +54,7 @@ public sealed interface AccessFact {
         Set<AccessFact> facts = new HashSet<>();
         state.rolesByName()
                 .values()
-                .forEach(role -> facts.add(new RoleAttributes(role.name(), role.inherits(), role.sites())));
+                .forEach(role -> facts.add(new RoleAttributes(role.name(), role.id(), role.inherits(), role.sites())));
         state.grants().stream()
                 .map(Grant::permission)
                 .filter(permission -> permission.isMembership()

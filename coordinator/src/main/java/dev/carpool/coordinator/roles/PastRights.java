@@ -39,7 +39,11 @@ public record PastRights(Rights rights, Map<String, Ownership> ownershipsById) {
         String memberName = directory.isOperator(userName) ? roleName : userName;
         Set<String> objectIds = new HashSet<>();
         ownerships.forEach(ownership -> objectIds.add(ownership.objectId()));
-        List<Period> periods = selectPeriods(history.listPeriods(presentFacts, minVersion), memberName, objectIds);
+        List<Period> periods =
+                selectPeriods(history.listPeriods(presentFacts, minVersion), memberName, objectIds).stream()
+                        .filter(period -> !isNamesake(period.fact(), memberName, directory)
+                                && !isNamesake(period.fact(), roleName, directory))
+                        .toList();
         return LongStream.concat(
                         LongStream.of(minVersion),
                         periods.stream()
@@ -55,6 +59,14 @@ public record PastRights(Rights rights, Map<String, Ownership> ownershipsById) {
                 && (rights.isOwner(table.ownerName())
                         || (rights.hasGrant(ObjectKind.SAVED_TABLE, tableId, Privilege.SELECT)
                                 && (table.schemaId() == null || canUseSchema(table.schemaId()))));
+    }
+
+    /** Returns whether a fact is about an earlier role of a name, which one transaction can replace without a gap. */
+    private static boolean isNamesake(AccessFact fact, String name, RoleDirectory directory) {
+        Role present = directory.getState().rolesByName().get(name);
+        return fact instanceof RoleAttributes role
+                && role.name().equals(name)
+                && role.id() != (present == null ? 0 : present.id());
     }
 
     private boolean canUseSchema(String schemaId) {
@@ -105,7 +117,10 @@ public record PastRights(Rights rights, Map<String, Ownership> ownershipsById) {
             }
         }
         RoleDirectory directory = new RoleDirectory(
-                new RoleState(0, rolesByName, grants, Map.of(), List.of()), 0, usersByName.values(), Set.of());
+                new RoleState(0, rolesByName, grants, Map.of(), List.of(), Map.of()),
+                0,
+                usersByName.values(),
+                Set.of());
         return (directory.isOperator(memberName)
                         || directory.getMemberships(memberName).containsKey(roleName))
                 && directory.hasRole(roleName)

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The attributes of a role. A defined user has such an entry only for {@code inherits} and {@code revocationCount}.
  *
+ * @param id a random number that tells the role from others of its name; 0 for a defined user, and for a role that predates ids
  * @param sites the limit on the privileges that the role holds or inherits; null for none
  * @param scramVerifier null if the role has no password, so that only LDAP can authenticate it
  * @param ldapGroup the distinguished name of the group whose members are members of this role
@@ -30,7 +31,8 @@ public record Role(
         Map<String, String> settings,
         long serial,
         long loginSerial,
-        int revocationCount) {
+        int revocationCount,
+        long id) {
     /** A mutable copy of a role. */
     static final class Builder {
         final String name;
@@ -53,6 +55,7 @@ public record Role(
         long serial;
         long loginSerial;
         int revocationCount;
+        long id;
 
         Builder(String name) {
             this.name = name;
@@ -70,7 +73,8 @@ public record Role(
                     Map.copyOf(settings),
                     serial,
                     loginSerial,
-                    revocationCount);
+                    revocationCount,
+                    id);
         }
     }
 
@@ -86,6 +90,7 @@ public record Role(
         builder.serial = serial;
         builder.loginSerial = loginSerial;
         builder.revocationCount = revocationCount;
+        builder.id = id;
         return builder;
     }
 

@@ -23,6 +23,9 @@ public sealed interface RoleChange {
     /** Revokes every privilege on an object from the roles, for DROP OWNED. */
     record RevokeAll(List<String> roleNames) implements RoleChange {}
 
+    /** Ends the ownership of a view, a saved table or a schema that is given away. */
+    record Transfer(String objectId, String previousOwnerName) implements RoleChange {}
+
     /** Revokes every grant on the views, which a change of owner affects. */
     record RevokeViews(Set<String> viewIds) implements RoleChange {}
 

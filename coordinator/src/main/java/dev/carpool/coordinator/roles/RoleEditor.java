@@ -39,6 +39,7 @@ public final class RoleEditor {
     private final Set<String> droppedNames = new HashSet<>();
     private final Map<Permission, Grant> addedGrants = new LinkedHashMap<>();
     private final Set<Permission> removedPermissions = new HashSet<>();
+    private final Set<String> transferredIds = new HashSet<>();
     private final Set<String> revokedKeys = new HashSet<>();
     private final Map<Integer, Long> revokedSerialsBySlot = new HashMap<>();
 
@@ -60,7 +61,8 @@ public final class RoleEditor {
                 Set.copyOf(droppedNames),
                 List.copyOf(addedGrants.values()),
                 Set.copyOf(removedPermissions),
-                null);
+                null,
+                Set.copyOf(transferredIds));
     }
 
     /** Like {@link #createChange}, but closes no result of a role that keeps a revoked right through another grant. */
@@ -143,6 +145,7 @@ public final class RoleEditor {
             throw fail(ErrorCode.PROGRAM_LIMIT_EXCEEDED, "a cluster has at most %d roles", MAX_ROLE_COUNT);
         }
         Role.Builder role = new Role.Builder(name);
+        role.id = createSerial();
         role.serial = createSerial();
         role.loginSerial = createSerial();
         return role;
@@ -164,6 +167,11 @@ public final class RoleEditor {
                         || hasLostGroup)) {
             revokedKeys.add(old.getRevocationKey());
             role.serial = createSerial();
+        }
+        if (isDefinedUser && old.inherits() && !role.inherits) {
+            // A backup may have no attributes of this user that a revocation could name.
+            reissueGrants(permission ->
+                    permission.isMembership() && permission.grantee().equals(role.name));
         }
         if (old.canLogin() && !role.canLogin) {
             revokedKeys.add(old.getLoginRevocationKey());
@@ -253,6 +261,24 @@ public final class RoleEditor {
                 .map(Permission::grantee)
                 .collect(Collectors.toSet())
                 .forEach(grantee -> removeGrants(grantee, condition));
+    }
+
+    /** Revokes grants and adds them again, so that a restore to before a change that limits them does not bring them back. */
+    public void reissueGrants(Predicate<Permission> condition) {
+        for (Grant grant : directory.getState().grants()) {
+            Permission permission = grant.permission();
+            if (condition.test(permission) && removeGrants(permission.grantee(), permission::equals)) {
+                addGrant(permission, grant.ownerName());
+            }
+        }
+    }
+
+    /** Records that an object gets another owner. A restore would give it to an operator, so an operator's ownership needs no revocation. */
+    void transferObject(String objectId, String previousOwnerName) {
+        transferredIds.add(objectId);
+        if (!directory.isOperator(previousOwnerName)) {
+            revokedKeys.add(directory.getState().getOwnershipKey(objectId));
+        }
     }
 
     private Map<Permission, Grant> getGrants(String grantee) {

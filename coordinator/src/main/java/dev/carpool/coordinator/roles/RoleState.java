@@ -1,5 +1,7 @@
 package dev.carpool.coordinator.roles;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.carpool.core.config.Revocations;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,14 +23,16 @@ import org.jspecify.annotations.Nullable;
  * @param version 0 until the first change, while every user has exactly the rights of its definition
  * @param firstQueryIds by role, object or grant, the first query after it last lost a right
  * @param recentNonces those of the latest changes, by which a coordinator recognizes that its change has applied
+ * @param ownerSerialsById for each object that was given away, the nonce of the change that last did so
  */
 public record RoleState(
         long version,
         Map<String, Role> rolesByName,
         List<Grant> grants,
         Map<String, Long> firstQueryIds,
-        List<Long> recentNonces) {
-    public static final RoleState INITIAL = new RoleState(0, Map.of(), List.of(), Map.of(), List.of());
+        List<Long> recentNonces,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Long> ownerSerialsById) {
+    public static final RoleState INITIAL = new RoleState(0, Map.of(), List.of(), Map.of(), List.of(), Map.of());
     private static final int MAX_NONCE_COUNT = 1024;
 
     /**
@@ -36,6 +40,7 @@ public record RoleState(
      *
      * @param narrowedNames the roles that lose a membership or a privilege on a source table by removedPermissions. If it is
      *     null, as in entries that predate it, these are all roles that had one of those permissions.
+     * @param transferredIds the objects that get another owner
      */
     public record Change(
             long nonce,
@@ -43,20 +48,22 @@ public record RoleState(
             Set<String> droppedNames,
             List<Grant> addedGrants,
             Set<Permission> removedPermissions,
-            @Nullable Set<String> narrowedNames) {
+            @Nullable Set<String> narrowedNames,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) Set<String> transferredIds) {
         Change(List<Role> storedRoles, Set<String> droppedNames, Set<Permission> removedPermissions) {
-            this(0, storedRoles, droppedNames, List.of(), removedPermissions, null);
+            this(0, storedRoles, droppedNames, List.of(), removedPermissions, null, Set.of());
         }
 
         Change withNarrowedNames(Set<String> names) {
-            return new Change(nonce, storedRoles, droppedNames, addedGrants, removedPermissions, names);
+            return new Change(nonce, storedRoles, droppedNames, addedGrants, removedPermissions, names, transferredIds);
         }
 
         public boolean isEmpty() {
             return storedRoles.isEmpty()
                     && droppedNames.isEmpty()
                     && addedGrants.isEmpty()
-                    && removedPermissions.isEmpty();
+                    && removedPermissions.isEmpty()
+                    && transferredIds.isEmpty();
         }
     }
 
@@ -124,6 +131,8 @@ public record RoleState(
         findHeirs(narrowedNames).forEach(name -> queryIds.put("role " + name, nextQueryId));
         Objects.requireNonNullElse(change.narrowedNames(), Set.<String>of())
                 .forEach(name -> queryIds.put("role " + name, nextQueryId));
+        Map<String, Long> ownerSerials = new HashMap<>(ownerSerialsById);
+        change.transferredIds().forEach(id -> ownerSerials.put(id, change.nonce()));
         return new RoleState(
                 version + 1,
                 roles,
@@ -136,7 +145,8 @@ public record RoleState(
                 queryIds,
                 Stream.concat(Stream.of(change.nonce()), recentNonces.stream())
                         .limit(MAX_NONCE_COUNT)
-                        .toList());
+                        .toList(),
+                ownerSerials);
     }
 
     /**
@@ -153,7 +163,7 @@ public record RoleState(
         }
         Map<String, Long> queryIds = new HashMap<>(firstQueryIds);
         findHeirs(changedNames).forEach(name -> queryIds.put("role " + name, nextQueryId));
-        return new RoleState(version, rolesByName, grants, queryIds, recentNonces)
+        return new RoleState(version, rolesByName, grants, queryIds, recentNonces, ownerSerialsById)
                 .apply(
                         new Change(
                                 List.of(),
@@ -185,7 +195,10 @@ public record RoleState(
         }
         Map<String, Long> queryIds = new HashMap<>(firstQueryIds);
         reassignedIds.forEach(id -> queryIds.put("object " + id, nextQueryId));
-        return new RoleState(version == 0 ? 0 : version + 1, rolesByName, remaining, queryIds, recentNonces);
+        Map<String, Long> ownerSerials = new HashMap<>(ownerSerialsById);
+        ownerSerials.keySet().retainAll(existingIds);
+        return new RoleState(
+                version == 0 ? 0 : version + 1, rolesByName, remaining, queryIds, recentNonces, ownerSerials);
     }
 
     /** Removes what a restored log still grants although it was revoked. A role that was narrowed or dropped loses everything. */
@@ -218,6 +231,16 @@ public record RoleState(
                 findPermissions(grant -> grant.isRevoked(revocations)
                         || revokedNames.stream().anyMatch(grant.permission()::refersToRole)));
         return change.isEmpty() ? this : apply(change, nextQueryId);
+    }
+
+    /** Returns the key whose revocation ends the present ownership of a view, a saved table or a schema. */
+    public String getOwnershipKey(String objectId) {
+        return "owner " + ownerSerialsById.getOrDefault(objectId, 0L) + " " + objectId;
+    }
+
+    /** Returns whether this state is a restored one whose owner of an object has since given it away. */
+    public boolean isOwnershipRevoked(String objectId, Revocations revocations) {
+        return revocations.containsKey(getOwnershipKey(objectId));
     }
 
     boolean inheritsPrivileges(String name) {

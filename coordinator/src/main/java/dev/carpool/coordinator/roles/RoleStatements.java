@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 
 /** Applies one role's statement to the roles, with PostgreSQL's checks and errors. */
 public final class RoleStatements {
-    /** Every node stores each revoked password permanently, so an analyst's share is bounded. */
+    /** Every node stores each revoked password and ownership permanently, so an analyst's share is bounded. */
     static final int MAX_REVOCATION_COUNT_PER_ANALYST = 5000;
 
     static final int MAX_GRANT_COUNT_PER_ANALYST = 10_000;
@@ -66,6 +66,10 @@ public final class RoleStatements {
                         .filter(name -> !name.equals(Permission.PUBLIC))
                         .forEach(this::checkRoleExists);
                 change.targets().forEach(target -> changePrivileges(target, change));
+            }
+            case RoleChange.Transfer transfer -> {
+                checkRevocationCount();
+                editor.transferObject(transfer.objectId(), transfer.previousOwnerName());
             }
             case RoleChange.RevokeViews revoke ->
                 editor.removeAllGrants(permission ->
@@ -260,7 +264,7 @@ public final class RoleStatements {
                 && editor.editRole(userName).revocationCount >= MAX_REVOCATION_COUNT_PER_ANALYST) {
             throw fail(
                     ErrorCode.PROGRAM_LIMIT_EXCEEDED,
-                    "user \"%s\" has revoked %d grants or passwords; an operator resets the count with ALTER ROLE",
+                    "user \"%s\" has revoked %d passwords or ownerships; an operator resets the count with ALTER ROLE",
                     userName,
                     MAX_REVOCATION_COUNT_PER_ANALYST);
         }

@@ -24,7 +24,7 @@ class AccessHistoryTest {
                         new Granted(Permission.ofRole("ana", "north", Privilege.MEMBER)),
                         new Ownership("id", "ana", null)),
                 Set.of(
-                        new RoleAttributes("north", true, IntRanges.of(3)),
+                        new RoleAttributes("north", 1, true, IntRanges.of(3)),
                         new UserDefinition("ana", User.UserRole.ANALYST, Privileges.ALL)),
                 7);
 
@@ -33,10 +33,10 @@ class AccessHistoryTest {
 
     @Test
     void fullHistoryForgetsTheOldestEndedPeriodButNoStart() {
-        AccessFact ended = new RoleAttributes("north", true, IntRanges.of(3));
-        AccessFact present = new RoleAttributes("north", true, null);
+        AccessFact ended = new RoleAttributes("north", 1, true, IntRanges.of(3));
+        AccessFact present = new RoleAttributes("north", 1, true, null);
         Set<AccessFact> others = IntStream.range(0, AccessHistory.MAX_ENDED_COUNT)
-                .<AccessFact>mapToObj(number -> new RoleAttributes("other" + number, true, null))
+                .<AccessFact>mapToObj(number -> new RoleAttributes("other" + number, 1, true, null))
                 .collect(Collectors.toSet());
 
         AccessHistory history = AccessHistory.EMPTY
