@@ -8,7 +8,7 @@
 
 **Fix:** The site commits after every 16 batches. Those rows have a version that nobody can read yet. After a failure or a crash, the first write deletes them and restores the rows that they replaced.
 
-**What failed on the way:** Nothing.
+**What failed on the way:** Nothing. That update now passes, but takes minutes, since each batch of scattered keys scans the wide column.
 
 **Cost:** More checkpoints during a large transaction, and three statements for each table after a start.
 

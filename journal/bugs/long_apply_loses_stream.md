@@ -12,4 +12,4 @@
 
 **Cost:** None.
 
-**Test:** None, since it would wait for a real timeout. The update was repeated on a cluster.
+**Test:** None, since it would wait for a real timeout.

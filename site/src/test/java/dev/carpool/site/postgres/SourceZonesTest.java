@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.carpool.core.CarpoolException;
 import dev.carpool.core.testing.TestingPostgres;
 import java.sql.SQLException;
 import java.util.List;
@@ -11,6 +12,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Local times in a column that the schema declares as timestamptz. */
 class SourceZonesTest extends TestingSourceBase {
@@ -106,6 +108,18 @@ class SourceZonesTest extends TestingSourceBase {
         site.awaitBackfill();
         site.source.getStore().checkReadable(columns, site.awaitVersion());
         site.assertEqualToSource(EPOCH_SECONDS, "t");
+    }
+
+    @Test
+    @ExpectedToFail(value = "unreadable_hidden_date_fails_table", withExceptions = CarpoolException.class)
+    void readsTheOtherColumnsOfATableWhoseHiddenDateNeedsAnUnknownZone() throws SQLException {
+        createSite("", SCHEMA_FORMAT.formatted("timestamptz NOT NULL"), SCHEMA_FORMAT.formatted("timestamp NOT NULL"));
+        site.startAndAwait();
+        site.close();
+        site.execute("CREATE ROLE %s LOGIN REPLICATION; GRANT SELECT ON t TO %1$s".formatted(site.name));
+        site.start(site.name);
+
+        site.source.getStore().checkReadable(Map.of("t", List.of("id")), site.awaitVersion());
     }
 
     @Test
