@@ -25,6 +25,7 @@ import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.link.SiteLinks;
 import dev.carpool.hub.link.UserRelay;
 import dev.carpool.hub.result.ResultService;
+import dev.carpool.hub.result.SingleCopyCheck;
 import dev.carpool.hub.store.HubStore;
 import dev.carpool.protocol.CommitIndexStore;
 import dev.carpool.protocol.HubConnections;
@@ -138,7 +139,7 @@ public final class HubNode implements Node {
         ResultService results = executor.getResults();
         Supplier<Optional<String>> refillReason = () ->
                 results.findRefillReason().or(() -> findUnfilledReason(store, Shard.getSites(shards.get().stream())));
-        handlers.restrictTo(topology::isCoordinator)
+        handlers.restrictTo(name -> topology.isCoordinator(name) || topology.isHub(name))
                 .register(
                         HubCopies.METHOD,
                         (_, _) -> new HubCopies(
@@ -165,7 +166,13 @@ public final class HubNode implements Node {
                         .findMismatch()
                         .or(executor::findDiskStall)
                         .or(links::findUnreadyReason)
-                        .or(refillReason))));
+                        .or(refillReason)
+                        .or(() -> SingleCopyCheck.findRefillReason(
+                                topology.get().hubs().stream()
+                                        .map(NodeAddress::name)
+                                        .filter(name -> !name.equals(config.name()))
+                                        .toList(),
+                                peers)))));
     }
 
     private static Optional<String> findUnfilledReason(HubStore store, IntRanges ownSites) {

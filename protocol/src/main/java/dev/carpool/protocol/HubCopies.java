@@ -27,10 +27,10 @@ public record HubCopies(
      * A hub's result pages.
      *
      * @param epoch see {@link MissingPages}
-     * @param unverifiedPageCount the pages without a verified copy on another hub
+     * @param unverifiedPageCount the pages whose other copy has not been found or verified
      */
     public record Results(long epoch, int unverifiedPageCount, List<PeerPages> peers) {}
 
-    /** Another hub holds pageCount of the pages for as long as it has this epoch. */
+    /** Another hub holds pageCount of the pages for as long as it has this epoch. Pages with one copy are under their own hub's name. */
     public record PeerPages(String hubName, long epoch, int pageCount) {}
 }

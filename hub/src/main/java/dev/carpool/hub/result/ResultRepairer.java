@@ -101,7 +101,8 @@ public final class ResultRepairer {
         int unverifiedCount = unlocatedKeys.size();
         List<HubCopies.PeerPages> peerPages = new ArrayList<>();
         for (Map.Entry<String, Set<ResultPage.Key>> entry : keysByHub.entrySet()) {
-            Long verifiedEpoch = verifiedEpochs.get(entry.getKey());
+            Long verifiedEpoch =
+                    entry.getKey().equals(hubName) ? Long.valueOf(getEpoch()) : verifiedEpochs.get(entry.getKey());
             if (verifiedEpoch == null) {
                 unverifiedCount += entry.getValue().size();
             } else {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.protocol.HubCaller;
 import dev.carpool.protocol.HubCopies;
@@ -260,6 +261,21 @@ class ResultRepairerTest {
         assertThat(getHub("hub-3").log().hasPage(PAGE.key())).isTrue();
     }
 
+    @Test
+    void runningHubIsRefillingWhileAPeerHasTheOnlyCopy() {
+        stopHub("hub-3");
+        getHub("hub-1").repairer().recordCopy(PAGE.key(), "hub-1");
+        List<String> peerNames = List.of("hub-1", "hub-3");
+        assertThat(SingleCopyCheck.findRefillReason(peerNames, new DirectCaller("hub-2")))
+                .contains("Refilling result pages that have one copy: page_count=1");
+
+        runPasses(1);
+
+        assertThat(SingleCopyCheck.findRefillReason(peerNames, new DirectCaller("hub-2")))
+                .isEmpty();
+        assertThat(countCopies()).isEqualTo(2);
+    }
+
     private long countCopies() {
         return liveHubs.values().stream()
                 .filter(hub -> hub.log().hasPage(PAGE.key()))
@@ -331,6 +347,10 @@ class ResultRepairerTest {
             if (method.equals(ResultRefiller.METHOD)) {
                 return CompletableFuture.completedFuture(method.responseType()
                         .cast(new ResultRefiller.Reply(hub.repairer().refillHub(callerName))));
+            }
+            if (method.equals(HubCopies.METHOD)) {
+                return CompletableFuture.completedFuture(method.responseType()
+                        .cast(new HubCopies(hub.repairer().describeCopies(), IntRanges.EMPTY, IntRanges.EMPTY, null)));
             }
             storeCalls.release(request instanceof ResultPage ? 1 : 0);
             CompletableFuture<?> reply = request instanceof PageKeys keys
