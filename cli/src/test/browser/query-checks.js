@@ -112,6 +112,11 @@ async function checkViewStatementsAndKeywords(page) {
   await page.getByText("DROP VIEW succeeded").waitFor();
 }
 
+async function checkReassignOwnedRunsAsAStatement(page) {
+  await runQuery(page, "REASSIGN OWNED BY retired TO carpool");
+  assert.match(await page.getByRole("alert").innerText(), /role "retired" does not exist/);
+}
+
 async function checkAnswerAgeAfterClockIsSetBack(page) {
   await page.clock.setSystemTime(Date.now() - 60 * 60_000);
   await modifyResponses(page, "**/v1/queries/*", (answer) => (answer.completed_at_ms -= 16 * 60_000));
@@ -187,6 +192,7 @@ module.exports = [
   checkExportOfNegativeValues,
   checkFailedDownloadIsReported,
   checkViewStatementsAndKeywords,
+  checkReassignOwnedRunsAsAStatement,
   checkAnswerAges,
   checkAnswerAgeAfterClockIsSetBack,
 ];

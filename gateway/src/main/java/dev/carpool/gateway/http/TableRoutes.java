@@ -145,7 +145,12 @@ public final class TableRoutes {
                     200, new StatementResponse(results.getLast().tag().apply(0L), warnings));
         } catch (CarpoolException e) {
             audit.recordError(e);
-            throw e;
+            return switch (e.getCode()) {
+                case INVALID_GRANT_OPERATION, INVALID_SCHEMA_NAME -> HttpResponse.error(400, e);
+                case CONFIGURATION_LIMIT_EXCEEDED, OBJECT_IN_USE, QUERY_CANCELED, SNAPSHOT_TOO_OLD ->
+                    HttpResponse.error(409, e);
+                default -> throw e;
+            };
         }
     }
 

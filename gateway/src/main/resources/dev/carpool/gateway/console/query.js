@@ -103,7 +103,7 @@ function isChangeStatement(sql) {
     } else if (token === "--") {
       isLineComment = true;
     } else if (token.trim() !== "") {
-      return /^(create|drop|alter|comment|insert|delete|truncate|grant|revoke)$/i.test(token);
+      return /^(create|drop|alter|comment|insert|delete|truncate|grant|revoke|reassign)$/i.test(token);
     }
   }
   return false;
