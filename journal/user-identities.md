@@ -15,7 +15,7 @@ So a user that an earlier release narrowed after the backup still counts as remo
 
 A suspended user is no role, so its members and the readers of its views get nothing through it, and no role can take its name. Any replacement of all definitions that omits it removes it. Commands that change one user name the others that stay suspended.
 
-If only offline sites know that a name was removed and added again, the confirmation takes the later user for the earlier one. The first such site to connect removes it, and its objects go to the operator.
+`users.json` records when each user was added, which tells a confirmation that a restored user of that name is another one. If that file is restored too, and only offline sites know that a name was removed and added again, the confirmation takes the later user for the earlier one. The first such site to connect removes it, and its objects go to the operator.
 
 ## Grants
 

@@ -114,18 +114,23 @@ class UserIdentityTest {
             execute(
                     operator,
                     "CREATE SCHEMA private; GRANT USAGE ON SCHEMA private TO bob; GRANT SELECT ON budget TO partner, bob");
-execute(operator, "CREATE VIEW inner_items AS TABLE items; CREATE VIEW outer_items AS TABLE inner_items; CREATE VIEW same AS TABLE items; GRANT SELECT ON inner_items, outer_items TO bob; GRANT SELECT ON same TO ann");
+            execute(
+                    operator,
+                    "CREATE VIEW inner_items AS TABLE items; CREATE VIEW outer_items AS TABLE inner_items; CREATE VIEW same AS TABLE items; GRANT SELECT ON inner_items, outer_items TO bob; GRANT SELECT ON same TO ann");
             RoleState backup = getTable().getRoles();
 
             execute(operator, "ALTER ROLE alex NOINHERIT; ALTER TABLE budget SET SCHEMA private");
-execute(operator, "CREATE OR REPLACE VIEW inner_items AS SELECT * FROM items WHERE id = 1; CREATE OR REPLACE VIEW same AS TABLE items");
+            execute(
+                    operator,
+                    "CREATE OR REPLACE VIEW inner_items AS SELECT * FROM items WHERE id = 1; CREATE OR REPLACE VIEW same AS TABLE items");
 
             Revocations revocations = getTable().getUsers().revocations();
             RoleState current = getTable().getRoles();
             assertThat(backup.applyRevocations(revocations, 0).grants())
                     .map(grant -> grant.permission().grantee() + " "
                             + grant.permission().kind())
-                    .containsExactlyInAnyOrder("readers SOURCE_TABLE", "partner VIEW", "ann VIEW", "bob SCHEMA", "bob SAVED_TABLE");
+                    .containsExactlyInAnyOrder(
+                            "readers SOURCE_TABLE", "partner VIEW", "ann VIEW", "bob SCHEMA", "bob SAVED_TABLE");
             assertThat(current.applyRevocations(revocations, 0).grants()).hasSameSizeAs(backup.grants());
         }
     }

@@ -62,13 +62,14 @@ public final class ClusterRestore {
                 return;
             }
             Topology topology = AddedCertificates.issueCertificates(directory, spec, restored, planned, true, output);
+            Set<String> laterNames = users.findLaterNames(preview.users());
             List<String> rotatedNames = users.confirmAccounts(
                     spec.users(),
                     preview.users(),
                     requested -> client.postSigned(
                                     authority,
                                     RestoreRoutes.CONFIRMATION_PATH,
-                                    new RestoreRoutes.Confirmation(topology, requested),
+                                    new RestoreRoutes.Confirmation(topology, requested, laterNames),
                                     RestoreRoutes.ConfirmationReply.class)
                             .usersVersion());
 

@@ -95,7 +95,8 @@ public final class ClusterUsers {
         UserList current = readClusterUsers();
         UserFile users = UserFile.read(file).withChangesOf(current);
         if (current.version() == 0 || current.version() < users.usersVersion()) {
-            commitUsers(createPublisher(current, current.suspendedNames(), false), users, users.listVerifiers());
+            commitUsers(
+                    current, createPublisher(current, current.suspendedNames(), false), users, users.listVerifiers());
         }
     }
 
@@ -113,7 +114,7 @@ public final class ClusterUsers {
     void applyAccounts(List<Account> accounts) throws IOException, InterruptedException {
         UserList current = readClusterUsers();
         UserFile users = UserFile.read(file).withChangesOf(current).withAccounts(accounts);
-        commitUsers(createPublisher(current, Set.of(), false), users, users.listVerifiers());
+        commitUsers(current, createPublisher(current, Set.of(), false), users, users.listVerifiers());
     }
 
     /** Throws if the running cluster would refuse {@link #applyAccounts}, and changes nothing. */
@@ -125,6 +126,11 @@ public final class ClusterUsers {
                         .withChangesOf(current)
                         .withAccounts(accounts)
                         .listVerifiers());
+    }
+
+    /** Returns the names that users.json has given to other users since a restored list. */
+    Set<String> findLaterNames(UserList restored) throws IOException {
+        return UserFile.read(file).findLaterNames(restored);
     }
 
     /** Returns the accounts that users.json has, without the operator. */
@@ -149,7 +155,7 @@ public final class ClusterUsers {
         for (String name : rotatedNames) {
             users = users.replaceLostSecrets(name);
         }
-        commitUsers(publisher, users, users.listVerifiers());
+        commitUsers(current, publisher, users, users.listVerifiers());
         return rotatedNames;
     }
 
@@ -194,6 +200,7 @@ public final class ClusterUsers {
         Set<String> keptNames = new HashSet<>(current.suspendedNames());
         keptNames.remove(name);
         commitUsers(
+                current,
                 createPublisher(current, keptNames, false),
                 users,
                 isClusterOlder ? users.listVerifiers() : List.copyOf(requested.values()));
@@ -229,9 +236,9 @@ public final class ClusterUsers {
     }
 
     /** The files change only after the cluster has, so a command that fails can be repeated. */
-    private void commitUsers(Publisher publisher, UserFile users, List<User> requested)
+    private void commitUsers(UserList current, Publisher publisher, UserFile users, List<User> requested)
             throws IOException, InterruptedException {
-        JsonFiles.write(file, users.markPublished(new UserList(publisher.publishUsers(requested), requested)));
+        JsonFiles.write(file, users.markPublished(current, new UserList(publisher.publishUsers(requested), requested)));
         storeOperatorSecrets(users);
         directory.updateNodeFiles("users", requested);
     }

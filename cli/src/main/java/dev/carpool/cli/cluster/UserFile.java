@@ -13,9 +13,12 @@ import dev.carpool.transport.security.Credentials;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,15 +36,21 @@ record UserFile(int formatVersion, long usersVersion, List<Entry> users) {
         JsonFiles.checkFormatVersion(formatVersion, FORMAT_VERSION);
     }
 
-    /** {@code unpublished} marks secrets that were generated for a cluster that has not received them yet. */
+    /**
+     * One user.
+     *
+     * @param unpublished whether the secrets were generated for a cluster that has not received them yet
+     * @param addedVersion the version of the users that first had this user; 0 if unknown
+     */
     record Entry(
             Account account,
             String token,
             String password,
             User verifiers,
-            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unpublished) {
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unpublished,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long addedVersion) {
         Entry withVerifiers(User newVerifiers) {
-            return new Entry(account, token, password, newVerifiers, unpublished);
+            return new Entry(account, token, password, newVerifiers, unpublished, addedVersion);
         }
 
         /** Returns whether the cluster's verifiers have replaced those of the token. */
@@ -122,14 +131,34 @@ record UserFile(int formatVersion, long usersVersion, List<Entry> users) {
                         .toList());
     }
 
-    /** Returns the file after the cluster has committed {@code cluster}. */
-    UserFile markPublished(UserList cluster) {
+    /** Returns the users that were added after a restored list, in which their names can only be those of other users. */
+    Set<String> findLaterNames(UserList restored) {
+        return users.stream()
+                .filter(entry -> entry.addedVersion() > restored.version())
+                .map(entry -> entry.account().name())
+                .collect(Collectors.toSet());
+    }
+
+    /** Returns the file after the cluster has replaced {@code previous} by {@code cluster}. */
+    UserFile markPublished(UserList previous, UserList cluster) {
+        Set<String> previousNames = new HashSet<>(previous.suspendedNames());
+        previous.users().forEach(user -> previousNames.add(user.name()));
         return new UserFile(
                 FORMAT_VERSION,
                 cluster.version(),
                 users.stream()
                         .map(entry -> cluster.users().contains(entry.verifiers())
-                                ? new Entry(entry.account(), entry.token(), entry.password(), entry.verifiers(), false)
+                                ? new Entry(
+                                        entry.account(),
+                                        entry.token(),
+                                        entry.password(),
+                                        entry.verifiers(),
+                                        false,
+                                        entry.unpublished()
+                                                        && !previousNames.contains(
+                                                                entry.account().name())
+                                                ? cluster.version()
+                                                : entry.addedVersion())
                                 : entry)
                         .toList());
     }
@@ -178,7 +207,7 @@ record UserFile(int formatVersion, long usersVersion, List<Entry> users) {
         String token = Credentials.generateSecret();
         String password = Credentials.generateSecret();
         User rotated = Credentials.rotateSecrets(entry.verifiers().withVerifiers(kept, null), token, password);
-        return new Entry(entry.account(), token, password, rotated, entry.unpublished());
+        return new Entry(entry.account(), token, password, rotated, entry.unpublished(), entry.addedVersion());
     }
 
     private UserFile replaceEntry(String name, UnaryOperator<Entry> change) {
@@ -232,7 +261,12 @@ record UserFile(int formatVersion, long usersVersion, List<Entry> users) {
                         user.previous(),
                         account.settings(),
                         account.getPrivileges()),
-                secrets.unpublished());
+                secrets.unpublished(),
+                users.stream()
+                        .filter(entry -> entry.account().name().equals(account.name()))
+                        .mapToLong(Entry::addedVersion)
+                        .findFirst()
+                        .orElse(0));
     }
 
     /** The first users of a cluster reach it through node.json. */
@@ -244,6 +278,7 @@ record UserFile(int formatVersion, long usersVersion, List<Entry> users) {
                 token,
                 password,
                 Credentials.createUser(account.name(), account.getUserRole(), account.siteId(), token, password),
-                !users.isEmpty());
+                !users.isEmpty(),
+                0);
     }
 }

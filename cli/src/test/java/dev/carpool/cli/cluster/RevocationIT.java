@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.carpool.cli.cluster.ClusterSpec.Account;
 import dev.carpool.core.config.User;
 import dev.carpool.core.config.UserList;
+import dev.carpool.storage.Database;
 import dev.carpool.transport.security.Credentials;
 import dev.carpool.transport.security.LiveUsers;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.util.List;
 import java.util.Map;
 import org.apache.ratis.util.FileUtils;
@@ -138,10 +140,24 @@ class RevocationIT extends RestoreTestBase {
                 .map(User.Verifiers::tokenSha256)
                 .containsExactly(Credentials.digestToken(operator.token()), Credentials.digestToken(rotatedToken));
 
+        Account alex = new Account("alex", "analyst", 0, Map.of(), null, null);
+        users.setUser(alex);
+        users.setUser(new Account("kept", "analyst", 0, Map.of(), null, null));
+        try (Connection connection = testing.connect()) {
+            Database.execute(
+                    connection,
+                    "SET ROLE alex; CREATE TABLE salaries (id int); SET ROLE kept; CREATE TABLE budget (id int)");
+        }
         for (String name : RESTORED_NAMES) {
             backUpNode(name);
         }
         testing.membership.addSite(2, testing.writeSite(2, 2), null);
+        // No site learns that this name has another user, so only users.json knows it.
+        for (String name : List.of("site-0", "site-1", "site-2")) {
+            testing.cluster.stopNode(getNode(name));
+        }
+        users.removeUser("alex");
+        users.setUser(alex);
         testing.cluster.stop();
         for (String name : RESTORED_NAMES) {
             restoreNode(name);
@@ -156,6 +172,13 @@ class RevocationIT extends RestoreTestBase {
         FileUtils.deleteFully(tlsDirectory);
         Files.move(machineTls, tlsDirectory);
         testing.cluster.start();
+        try (Connection connection = testing.connect()) {
+            assertThat(
+                            TestingCluster.queryLong(
+                                    connection,
+                                    "SELECT count(*) FROM pg_tables WHERE tablename || ' ' || tableowner IN ('salaries carpool', 'budget kept')"))
+                    .isEqualTo(2);
+        }
         assertThat(testing.querySum()).isEqualTo(3);
     }
 

@@ -21,8 +21,10 @@ class UserFileTest {
                 configured
                         .withAccounts(List.of(new Account("ana", "analyst", 0, Map.of(), List.of(1), null)))
                         .listVerifiers());
-        UserFile rewritten =
-                configured.withChangesOf(narrowed).markPublished(narrowed).withAccounts(accounts);
+        UserFile rewritten = configured
+                .withChangesOf(narrowed)
+                .markPublished(narrowed, narrowed)
+                .withAccounts(accounts);
 
         UserFile rotated = rewritten.withChangesOf(narrowed).startRotation("ana");
 

@@ -97,11 +97,13 @@ final class TransactionRoles {
     }
 
     /** Keeps a restore from returning the earlier query of a replaced view, which may show more, to its grantees. */
-void reissueObjectGrants(Set<String> objectIds) {
-editGrants(permission -> permission.hasOwnedObject() && objectIds.contains(permission.objectId()), RoleEditor::reissueGrants);
-}
+    void reissueObjectGrants(Set<String> objectIds) {
+        editGrants(
+                permission -> permission.hasOwnedObject() && objectIds.contains(permission.objectId()),
+                RoleEditor::reissueGrants);
+    }
 
-/** Keeps a restore from returning a moved relation to the grantees that cannot use its new schema. */
+    /** Keeps a restore from returning a moved relation to the grantees that cannot use its new schema. */
     void reissueGrantsOfMovedRelation(String relationId, Schema schema) {
         editGrants(
                 permission -> permission.hasOwnedObject()

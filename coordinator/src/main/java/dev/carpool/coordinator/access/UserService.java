@@ -120,8 +120,19 @@ public final class UserService implements AutoCloseable {
         return 1;
     }
 
-    /** Replaces the users after a restore, at a new version, which it returns. */
-    public long confirmUsers(List<User> requested) {
+    /** Replaces the users after a restore, at a new version, which it returns. It first removes the restored users of laterNames. */
+    public long confirmUsers(List<User> requested, Set<String> laterNames) {
+        UserList restored = getUsers();
+        if (restored.users().stream().map(User::name).anyMatch(laterNames::contains)
+                || restored.suspendedNames().stream().anyMatch(laterNames::contains)) {
+            commitUsers(
+                    null,
+                    getMaxSiteVersion(),
+                    requested.stream()
+                            .filter(user -> !laterNames.contains(user.name()))
+                            .toList(),
+                    Set.of());
+        }
         commitUsers(null, Math.max(getUsers().version() + 1, getMaxSiteVersion()), requested, Set.of());
         return users.get().version();
     }

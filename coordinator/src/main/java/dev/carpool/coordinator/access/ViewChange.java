@@ -91,9 +91,16 @@ public sealed interface ViewChange {
                 }
             });
             views.put(view.name(), old == null ? view : view.asReplacementOf(old));
-if (old != null && !(old.sql().equals(view.sql()) && old.inputs().keySet().equals(view.inputs().keySet()))) {
-relations.getRoles().reissueObjectGrants(dependentNames.stream().flatMap(name -> Stream.ofNullable(views.get(name))).map(View::id).collect(Collectors.toSet()));
-}
+            if (old != null
+                    && !(old.sql().equals(view.sql())
+                            && old.inputs().keySet().equals(view.inputs().keySet()))) {
+                relations
+                        .getRoles()
+                        .reissueObjectGrants(dependentNames.stream()
+                                .flatMap(name -> Stream.ofNullable(views.get(name)))
+                                .map(View::id)
+                                .collect(Collectors.toSet()));
+            }
         }
 
         @Override

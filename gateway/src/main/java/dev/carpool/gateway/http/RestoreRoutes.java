@@ -1,5 +1,7 @@
 package dev.carpool.gateway.http;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.carpool.coordinator.CoordinatorNode;
 import dev.carpool.coordinator.membership.RestoreService;
 import dev.carpool.core.config.Topology;
@@ -11,6 +13,7 @@ import dev.carpool.transport.http.HttpResponse;
 import dev.carpool.transport.http.Routes;
 import dev.carpool.transport.security.AuthoritySignature;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -38,8 +41,19 @@ public final class RestoreRoutes {
     /** The cluster's state before the confirmation. */
     public record Preview(RestoreService.Status status, UserList users) {}
 
-    /** The nodes and users with which the cluster continues. */
-    public record Confirmation(Topology topology, List<User> users) {}
+    /**
+     * The nodes and users with which the cluster continues.
+     *
+     * @param laterNames the users that were added after the backup, so that a restored user of such a name is another one
+     */
+    public record Confirmation(
+            Topology topology,
+            List<User> users,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) Set<String> laterNames) {
+        public Confirmation(Topology topology, List<User> users) {
+            this(topology, users, Set.of());
+        }
+    }
 
     /** The reply to a {@link Confirmation}. */
     public record ConfirmationReply(long usersVersion) {}
@@ -73,7 +87,8 @@ public final class RestoreRoutes {
         Confirmation confirmation = request.readJson(Confirmation.class);
         AtomicLong usersVersion = new AtomicLong();
         restores.confirmRestore(
-                confirmation.topology(), () -> usersVersion.set(services.users().confirmUsers(confirmation.users())));
+                confirmation.topology(),
+                () -> usersVersion.set(services.users().confirmUsers(confirmation.users(), confirmation.laterNames())));
         services.audit()
                 .recordEvent(
                         HistoryRoutes.getActor(request),
