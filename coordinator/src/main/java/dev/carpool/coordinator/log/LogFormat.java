@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
+import dev.carpool.coordinator.roles.Role;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
@@ -27,6 +28,10 @@ final class LogFormat {
     private static final ObjectMapper MAPPER = Json.configure(new CBORMapper())
             .disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET)
             .disable(JsonParser.Feature.AUTO_CLOSE_SOURCE);
+
+    private static final int FIRST_QUOTED_PATH_VERSION = 5;
+    private static final ObjectMapper UNQUOTED_PATH_MAPPER =
+            MAPPER.copy().addMixIn(Role.class, RoleSettingsMigration.RoleMixin.class);
 
     private static final ObjectWriter COMMAND_WRITER = MAPPER.writerFor(Command.class);
     private static final ObjectReader COMMAND_READER = MAPPER.readerFor(Command.class);
@@ -55,8 +60,10 @@ final class LogFormat {
     }
 
     static List<Command> decodeEntry(InputStream input) throws IOException {
-        checkVersion(input);
-        return COMMAND_READER.<Command>readValues(input).readAll();
+        ObjectReader reader = readVersion(input) < FIRST_QUOTED_PATH_VERSION
+                ? UNQUOTED_PATH_MAPPER.readerFor(Command.class)
+                : COMMAND_READER;
+        return reader.<Command>readValues(input).readAll();
     }
 
     static void writeSnapshot(QueryTable.Snapshot snapshot, OutputStream output) throws IOException {
@@ -65,16 +72,17 @@ final class LogFormat {
     }
 
     static QueryTable.Snapshot readSnapshot(InputStream input) throws IOException {
-        checkVersion(input);
-        return MAPPER.readValue(input, QueryTable.Snapshot.class);
+        ObjectMapper mapper = readVersion(input) < FIRST_QUOTED_PATH_VERSION ? UNQUOTED_PATH_MAPPER : MAPPER;
+        return mapper.readValue(input, QueryTable.Snapshot.class);
     }
 
-    private static void checkVersion(InputStream input) throws IOException {
+    private static int readVersion(InputStream input) throws IOException {
         int version = input.read();
         if (version < MIN_VERSION || version > VERSION) {
             throw new CarpoolException(
                     ErrorCode.DATA_CORRUPTED,
                     "Unsupported query log format: expectedVersion=%d, actualVersion=%d".formatted(VERSION, version));
         }
+        return version;
     }
 }
