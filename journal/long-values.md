@@ -19,5 +19,7 @@ Only a column that has ever had a reference is read through the function that lo
 The size of a vector is checked first. DuckDB then allocates it as an argument, which the function overwrites: the first version used the driver's setString,
 which ended the site at the memory limit.
 
+The sample for the columns' transfer costs has only 256 rows of such a table. An ordinary one took 3 GiB for 21,000 values of 64 KiB.
+
 **Cost:** An inode and an fsync for each long value. Such a column is not in the site's segments, and filters on it are not pushed into its scan. A query that reads many very long
 values still fails, now with 54000. The long values of an earlier release stay in the table until their row changes, or the site copies again.

@@ -42,6 +42,9 @@ import org.slf4j.LoggerFactory;
  * thread, and pauses after each chunk while the site works for queries.
  */
 final class ColumnProducer {
+    /** An ordinary sample of such a table can take gigabytes. */
+    private static final int LARGE_VALUE_SAMPLE_ROW_COUNT = 256;
+
     private static final Logger LOG = LoggerFactory.getLogger(ColumnProducer.class);
 
     /** A background transfer pauses for at most this multiple of the time that it ran, so it never starves. */
@@ -129,9 +132,12 @@ final class ColumnProducer {
     /** Values that are too long to read must not leave the table's other columns without costs. */
     private ColumnCostSampler.Sample measureSample(
             StoreReader reader, TableSchema table, long version, TableStatistics statistics) {
+        String rowsSql = reader.getSnapshotSql(table.name(), version);
+        if (table.columns().stream().anyMatch(column -> store.hasLargeValues(table, column))) {
+            rowsSql = "(FROM %s LIMIT %d)".formatted(rowsSql, LARGE_VALUE_SAMPLE_ROW_COUNT);
+        }
         try {
-            return ColumnCostSampler.measureSample(
-                    database, table, reader.getSnapshotSql(table.name(), version), statistics);
+            return ColumnCostSampler.measureSample(database, table, rowsSql, statistics);
         } catch (CarpoolException e) {
             if (e.getCode() != ErrorCode.PROGRAM_LIMIT_EXCEEDED && e.getCode() != ErrorCode.OUT_OF_MEMORY) {
                 throw e;
