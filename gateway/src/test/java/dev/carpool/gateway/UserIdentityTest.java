@@ -29,6 +29,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The log stands for a restored one, and each test hands it the later users or revocations that a hub would report. */
 @Timeout(300)
@@ -170,6 +171,25 @@ class UserIdentityTest {
                                 .toList()))
                 .isEqualTo(200);
         assertThat(runQuery("alex", "first", "TABLE kept")).isEqualTo("[]");
+    }
+
+    @Test
+    @ExpectedToFail(value = "restore_takes_rights_that_both_clusters_had", withExceptions = AssertionError.class)
+    void restoredRolesKeepWhatWasGrantedAgainOrOnlyNarrowed() throws SQLException {
+        try (Connection operator = connect("operator", "operator")) {
+            execute(
+                    operator,
+                    "CREATE ROLE north SITES (1, 2); CREATE ROLE south; GRANT SELECT ON items TO north, south");
+            RoleState backup = getTable().getRoles();
+
+            execute(operator, "ALTER ROLE north SITES (1); REVOKE SELECT ON items FROM south");
+            execute(operator, "GRANT SELECT ON items TO south");
+
+            assertThat(backup.applyRevocations(getTable().getUsers().revocations(), 0)
+                            .grants())
+                    .map(grant -> grant.permission().grantee())
+                    .containsExactlyInAnyOrder("north", "south");
+        }
     }
 
     @Test
