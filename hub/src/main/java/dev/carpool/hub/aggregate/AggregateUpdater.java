@@ -46,6 +46,9 @@ final class AggregateUpdater {
 
     private static final int MIN_MERGED_CHANGES = 256;
 
+    /** A diff is applied only if its merge has at most this fraction of the memory pool in decoded rows. */
+    private static final int MERGE_POOL_DIVISOR = 8;
+
     final DefinitionInputs inputs;
     final ReferenceVersion referenceVersion;
 
@@ -89,9 +92,10 @@ final class AggregateUpdater {
             Supplier<Materializer.Miss> createMiss) {
         Metrics.counter("carpool.store.updates", "route", update.strategy.getMetricLabel())
                 .increment();
-        var _ = BlockingTasks.startTask(() -> update.strategy instanceof RefreshStrategy.Replay replay
-                        ? Optional.of(replayLog(site.siteId, update, replay))
-                        : transferAggregateRows(site, state, update, createMiss.get()))
+        var _ = BlockingTasks.startTask(() -> (update.strategy instanceof RefreshStrategy.Replay replay
+                                ? replayLog(site.siteId, update, replay)
+                                : Optional.<AggregateRevision>empty())
+                        .or(() -> transferAggregateRows(site, state, update, createMiss.get())))
                 .whenComplete((revision, error) -> {
                     aggregates.finishUpdate(definition, update, error == null ? revision.orElse(null) : null);
                     if (error == null) {
@@ -120,17 +124,52 @@ final class AggregateUpdater {
                 dates);
     }
 
-    private AggregateRevision replayLog(int siteId, AggregateUpdate update, RefreshStrategy.Replay strategy) {
+    /** Returns nothing if the changes are too large to merge. */
+    private Optional<AggregateRevision> replayLog(int siteId, AggregateUpdate update, RefreshStrategy.Replay strategy) {
         TableSchema table = catalog.getTable(Objects.requireNonNull(inputs.table()));
-        return workers.call(0, () -> {
-            Segment rows =
-                    strategy.table().getDifference(table, strategy.source().getVersion(), update.version);
-            return applyPatch(
-                    update,
-                    strategy.source(),
-                    createSegment(
-                            evaluator.aggregateChanges(definition, siteId, rows, strategy.changedDates(), references)));
-        });
+        AggregateRevision source = strategy.source();
+        return limitRows(
+                source,
+                0,
+                () -> workers.call(0, () -> {
+                    Segment rows = strategy.table().getDifference(table, source.getVersion(), update.version);
+                    return Optional.of(createSegment(evaluator.aggregateChanges(
+                                    definition, siteId, rows, strategy.changedDates(), references)))
+                            .filter(patch -> !exceedsMergeMemory(source, patch.getRowCount()))
+                            .map(patch -> applyPatch(update, source, patch));
+                }));
+    }
+
+    /** A merge holds all of its rows, while a whole transfer is decoded block by block. */
+    private boolean exceedsMergeMemory(AggregateRevision source, long patchRowCount) {
+        long changeCount = patchRowCount + (source.changes == null ? 0 : source.changes.getRowCount());
+        long rowCount = changeCount + (keepsChangesApart(source, changeCount) ? 0 : source.base.getRowCount());
+        return patchRowCount > 0
+                && rowCount * countColumns() * Long.BYTES
+                        > evaluator.getMemory().getCapacityBytes() / MERGE_POOL_DIVISOR;
+    }
+
+    private boolean keepsChangesApart(AggregateRevision source, long changeCount) {
+        return definition.isAdditive()
+                && changeCount <= MIN_MERGED_CHANGES + source.base.getRowCount() / BASE_AGGREGATE_ROWS_PER_CHANGE;
+    }
+
+    private int countColumns() {
+        return 1 + definition.keys().size() + definition.measures().size();
+    }
+
+    /** Changes may be merged with all rows of their source, which is null for a whole transfer. */
+    private <T> T limitRows(@Nullable AggregateRevision source, long rowCount, Supplier<T> work) {
+        int columnCount = countColumns();
+        return source == null
+                ? TransferDecoding.decodeRows(evaluator.getMemory(), rowCount, columnCount, work)
+                : TransferDecoding.mergeRows(
+                        evaluator.getMemory(),
+                        rowCount
+                                + source.base.getRowCount()
+                                + (source.changes == null ? 0 : source.changes.getRowCount()),
+                        columnCount,
+                        work);
     }
 
     private Optional<AggregateRevision> transferAggregateRows(
@@ -189,13 +228,15 @@ final class AggregateUpdater {
         }
         // Many reads can wait for one transfer, so its decoding goes ahead of scans of the same size.
         long rowCount = ChunkCodec.getRowCount(transfer.chunks());
+        if (diff != null && exceedsMergeMemory(diff.source(), rowCount)) {
+            return fetchAggregateRows(site, state, update, null, miss);
+        }
         try (MemoryPool.Reservation _ = byteCount <= SiteReply.SEGMENT_BYTES
                 ? null
                 : evaluator.getMemory().account(byteCount)) {
-            return Optional.of(TransferDecoding.decodeRows(
-                    evaluator.getMemory(),
+            return Optional.of(limitRows(
+                    diff == null ? null : diff.source(),
                     rowCount,
-                    1 + definition.keys().size() + definition.measures().size(),
                     () -> workers.call(rowCount / 16, () -> {
                         SegmentWriter writer = createWriter();
                         transfer.chunks().forEach(chunk -> writer.add(transfer.decodeChunk(chunk)));
@@ -213,9 +254,7 @@ final class AggregateUpdater {
         }
 
         Segment changes = source.changes == null ? patch : mergeAggregateRows(List.of(source.changes, patch));
-        return definition.isAdditive()
-                        && changes.getRowCount()
-                                <= MIN_MERGED_CHANGES + source.base.getRowCount() / BASE_AGGREGATE_ROWS_PER_CHANGE
+        return keepsChangesApart(source, changes.getRowCount())
                 ? new AggregateRevision(description, source.base, changes)
                 : new AggregateRevision(description, mergeAggregateRows(List.of(source.base, changes)), null);
     }

@@ -28,9 +28,14 @@ public final class TransferDecoding {
         return memory.account(byteCount + Math.min(MAX_MODEL_BYTES, MODEL_BYTES_PER_PAYLOAD_BYTE * byteCount));
     }
 
-    /** Blocks until the rows fit. Call it on a virtual thread, with work that runs on a CPU worker. */
+    /** Blocks until a block of the rows fits. Call it on a virtual thread, with work that runs on a CPU worker. */
     public static <T> T decodeRows(MemoryPool memory, long rowCount, int columnCount, Supplier<T> work) {
-        long decodedBytes = Math.min(rowCount, SegmentWriter.MAX_BLOCK_ROWS) * columnCount * Long.BYTES;
+        return mergeRows(memory, Math.min(rowCount, SegmentWriter.MAX_BLOCK_ROWS), columnCount, work);
+    }
+
+    /** Like {@link #decodeRows}, for work that holds all of the rows at once. */
+    public static <T> T mergeRows(MemoryPool memory, long rowCount, int columnCount, Supplier<T> work) {
+        long decodedBytes = rowCount * columnCount * Long.BYTES;
         if (decodedBytes <= MAX_UNLIMITED_BYTES) {
             return work.get();
         }

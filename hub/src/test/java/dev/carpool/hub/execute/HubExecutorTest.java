@@ -411,8 +411,9 @@ class HubExecutorTest {
             CompletableFuture<RunQuery.Reply> started = startQuery(1, SUM_SQL, null);
             while (!started.isDone()
                     && Thread.getAllStackTraces().values().stream()
-                            .flatMap(Arrays::stream)
-                            .noneMatch(frame -> frame.getMethodName().contains("limitDecoding"))) {
+                            .map(Arrays::toString)
+                            .noneMatch(
+                                    stack -> stack.contains("limitDecoding") && stack.contains("Semaphore.acquire"))) {
                 Thread.onSpinWait();
             }
             assertThat(started).isNotDone();

@@ -123,6 +123,27 @@ class BulkChangeTest {
         assertThat(hub.gateway.changedRowCount).hasValue(0);
     }
 
+    @Test
+    void anAggregateThatIsTooLargeToMergeIsFetchedWhole() {
+        hub = new TestingHub(
+                sources,
+                TestingHub.AGGREGATES,
+                directory,
+                TestingDefinitions.CATALOG,
+                TestingHub.MAX_CHANGE_BYTES,
+                32 << 10);
+        Slice slice = new Slice(
+                TestingDefinitions.define(
+                        List.of(TestingDefinitions.DAY, TestingDefinitions.PRODUCT), TestingDefinitions.MAX),
+                SITE,
+                IntRanges.ALL);
+        hub.verifyRead(slice, 1);
+
+        hub.verifyRead(slice, sources.insert(1, CHANGED_DAY));
+
+        assertThat(hub.gateway.fetches).extracting(TestingGateway.Fetch::isDiff).containsExactly(false, true, false);
+    }
+
     private long countLogBytes() {
         return hub.store.getSites().getSites().stream()
                 .mapToLong(site ->

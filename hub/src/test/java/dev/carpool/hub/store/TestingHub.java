@@ -64,12 +64,7 @@ final class TestingHub implements AutoCloseable {
     private final TestingSources sources;
     private final Database database = Database.openInMemory();
     private final WorkerPool workers = new WorkerPool(3);
-    private final FragmentEvaluator evaluator = new FragmentEvaluator(
-            catalog,
-            database,
-            workers,
-            new MemoryPool(256 << 20),
-            new Settings(Map.of("hub.aggregate_repeat_count", "2000000")));
+    private final FragmentEvaluator evaluator;
 
     TestingHub(TestingSources sources, StoreSettings settings, Path directory) {
         this(sources, settings, directory, TestingDefinitions.CATALOG);
@@ -85,6 +80,22 @@ final class TestingHub implements AutoCloseable {
             Path directory,
             Catalog initialCatalog,
             long maxChangeBytes) {
+        this(sources, settings, directory, initialCatalog, maxChangeBytes, 256 << 20);
+    }
+
+    TestingHub(
+            TestingSources sources,
+            StoreSettings settings,
+            Path directory,
+            Catalog initialCatalog,
+            long maxChangeBytes,
+            long poolBytes) {
+        evaluator = new FragmentEvaluator(
+                catalog,
+                database,
+                workers,
+                new MemoryPool(poolBytes),
+                new Settings(Map.of("hub.aggregate_repeat_count", "2000000")));
         catalog.update(initialCatalog.getSnapshot());
         this.sources = sources;
         gateway = new TestingGateway(sources, SITES, database, nanos::get);
