@@ -31,6 +31,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -42,6 +43,7 @@ import org.slf4j.LoggerFactory;
 public final class UserService implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(UserService.class);
     private static final long PUBLISH_INTERVAL_MS = 200;
+    private static final long HUB_REPLY_TIMEOUT_MS = 1000;
     private static final long CONFIRMATION_TIMEOUT_MS = 5000;
 
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
@@ -190,7 +192,22 @@ public final class UserService implements AutoCloseable {
 
     /** Returns the highest version that a site has kept across a restore, or 0. That site ignores the users of lower ones. */
     private long getMaxSiteVersion() {
-        return replies.values().stream()
+        // The last periodic reply can precede the connection of such a site.
+        List<CompletableFuture<PublishUsers.Reply>> calls = Topology.getNames(
+                        topology.get().hubs())
+                .stream()
+                .map(name -> PublishUsers.send(
+                        (method, request, timeout) -> hubs.call(name, method, request, timeout), users.get()))
+                .toList();
+        CompletableFuture.allOf(calls.toArray(CompletableFuture<?>[]::new))
+                .handle((_, _) -> true)
+                .completeOnTimeout(false, HUB_REPLY_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                .join();
+        return Stream.concat(
+                        replies.values().stream(),
+                        calls.stream()
+                                .filter(call -> call.state() == Future.State.SUCCESS)
+                                .map(CompletableFuture::resultNow))
                 .mapToLong(reply -> reply.sites().maxSignedVersion())
                 .max()
                 .orElse(0);
