@@ -109,7 +109,7 @@ public final class HubNode implements Node {
         MemoryPool memory = MemoryPool.create(settings);
         SiteLinks links =
                 components.push(new SiteLinks(config, topology, database, memory, handlers, peers::getClient));
-        ObservedSiteGateway gateway = new ObservedSiteGateway(links.getGateway());
+        ObservedSiteGateway gateway = new ObservedSiteGateway(links.getGateway(), System::nanoTime);
         ReferenceStore references = gateway.observeReferences(links.getReferenceStore());
 
         WorkerPool workers = components.push(new WorkerPool(settings.get(HubStoreSettings.RETENTION_WORKER_COUNT)));

@@ -116,6 +116,17 @@ public record RunQuery(
 
     /** The measurements of one attempt. {@code inputs} has the request's, and then the result of each partitioned step. */
     public record Profile(List<InputProfile> inputs, long inputWaitNanos, long residualNanos, long residualCpuMicros) {
+        /** Returns the part of inputWaitNanos that was a wait for sites. */
+        public long getSiteWaitNanos() {
+            return Math.min(
+                    inputWaitNanos,
+                    1000
+                            * inputs.stream()
+                                    .mapToLong(InputProfile::siteWaitMicros)
+                                    .max()
+                                    .orElse(0));
+        }
+
         /** Returns the cost for each of the attempt's {@code memberCount} identical queries. */
         public Cost getCost(int memberCount) {
             InputProfile total = inputs.stream().reduce(InputProfile.ZERO, InputProfile::add);
@@ -134,6 +145,7 @@ public record RunQuery(
      * @param chargedBytes one query's share of siteLinkBytes
      * @param hubCpuMicros one attempt's share of the fragment's evaluation
      * @param siteCpuMicros one query's share of the scans for the cover
+     * @param siteWaitMicros the longest wait for the replies of one site
      */
     public record InputProfile(
             long aggregateRowCount,
@@ -141,11 +153,12 @@ public record RunQuery(
             long siteLinkBytes,
             long chargedBytes,
             long hubCpuMicros,
-            long siteCpuMicros) {
+            long siteCpuMicros,
+            long siteWaitMicros) {
         public static final InputProfile ZERO = new InputProfile(0, 0, 0, 0);
 
         public InputProfile(long aggregateRowCount, long backboneBytes, long siteLinkBytes, long chargedBytes) {
-            this(aggregateRowCount, backboneBytes, siteLinkBytes, chargedBytes, 0, 0);
+            this(aggregateRowCount, backboneBytes, siteLinkBytes, chargedBytes, 0, 0, 0);
         }
 
         public InputProfile add(InputProfile other) {
@@ -155,7 +168,8 @@ public record RunQuery(
                     siteLinkBytes + other.siteLinkBytes,
                     chargedBytes + other.chargedBytes,
                     hubCpuMicros + other.hubCpuMicros,
-                    siteCpuMicros + other.siteCpuMicros);
+                    siteCpuMicros + other.siteCpuMicros,
+                    Math.max(siteWaitMicros, other.siteWaitMicros));
         }
     }
 }

@@ -145,12 +145,8 @@ final class QueryTracker {
 
     void completeAttempt(Attempt attempt, RunQuery.Completed completed, String resultId, long sentAtNanos) {
         attempt.chargeProfile(completed.profile());
-        if (completed.profile().inputs().stream().anyMatch(input -> input.siteLinkBytes() > 0)) {
-            attempt.members.forEach(query -> query.request
-                    .meter()
-                    .waits()
-                    .recordTransfer(completed.profile().inputWaitNanos()));
-        }
+        long siteWaitNanos = completed.profile().getSiteWaitNanos();
+        attempt.members.forEach(query -> query.request.meter().waits().recordTransfer(siteWaitNanos));
         if (completed.confirmation() != null) {
             versions.observeCommit(completed.confirmation().latestCommitVersion());
             // A later copy barrier must be above this answer, also before a heartbeat reports the version as closed.

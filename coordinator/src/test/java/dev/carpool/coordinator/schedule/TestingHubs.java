@@ -127,6 +127,9 @@ final class TestingHubs implements HubCaller {
     /** The columns that every hub reports. */
     List<HeldColumns> heldColumns = List.of();
 
+    /** The wait for inputs in each profile, none of which is for a site. */
+    long inputWaitNanos;
+
     double lossProbability;
     Duration transferTime = Duration.ofMillis(40);
     int violationCount;
@@ -842,7 +845,8 @@ final class TestingHubs implements HubCaller {
                         ? new RunQuery.InputProfile(1, 2, 0, 0)
                         : new RunQuery.InputProfile(1, 2, 3, 1))
                 .toList();
-        return new RunQuery.Completed(holders, 1, 1, 0, confirmation, new RunQuery.Profile(profiles, 0, 0, 0), null);
+        return new RunQuery.Completed(
+                holders, 1, 1, 0, confirmation, new RunQuery.Profile(profiles, inputWaitNanos, 0, 0), null);
     }
 
     static int getDateOfFirstDay(long version) {

@@ -71,6 +71,9 @@ public interface ShardReader {
     /**
      * A fragment's encoded aggregate rows, with the columns of {@link AggregateRows}. A key may repeat, and row counts
      * are positive.
+     *
+     * @param siteWaitNanos the longest wait for the replies of one site
      */
-    record FragmentAggregateRows(List<byte[]> chunks, long aggregateRowCount, Freshness freshness) {}
+    record FragmentAggregateRows(
+            List<byte[]> chunks, long aggregateRowCount, Freshness freshness, long siteWaitNanos) {}
 }

@@ -41,8 +41,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -199,7 +201,8 @@ final class SharedAggregateReader implements ShardReader.SharedAggregateLease {
                 ? referenceStore.open(context.version())
                 : null;
         IntRanges connectedSites = gateway.getConnectedSites();
-        List<SiteInput> inputs = readSites(reader, slice, connectedSites);
+        LongAccumulator siteWaitNanos = new LongAccumulator(Math::max, 0);
+        List<SiteInput> inputs = readSites(reader, slice, connectedSites, siteWaitNanos);
         ReferenceSnapshot references = referenceRequest == null ? null : context.await(referenceRequest);
         if (references != null) {
             references.checkReadable(slice.definition().getReadColumns());
@@ -240,17 +243,22 @@ final class SharedAggregateReader implements ShardReader.SharedAggregateLease {
         return new FragmentAggregateRows(
                 chunks,
                 ChunkCodec.getRowCount(chunks),
-                freshness.addUnreachableSites(slice.sites().subtract(connectedSites)));
+                freshness.addUnreachableSites(slice.sites().subtract(connectedSites)),
+                siteWaitNanos.get());
     }
 
-    private List<SiteInput> readSites(SiteInputReader reader, Slice slice, IntRanges connectedSites) {
+    private List<SiteInput> readSites(
+            SiteInputReader reader, Slice slice, IntRanges connectedSites, LongAccumulator siteWaitNanos) {
         ColumnDemand demand = ColumnDemand.of(slice.definition(), catalog);
         Map<Integer, CompletableFuture<SiteInput>> requests = new LinkedHashMap<>();
         slice.sites().stream()
                 .forEach(siteId -> requests.put(
                         siteId,
-                        reader.readSite(
-                                sites.getSite(siteId), demand, slice.dates(), connectedSites.contains(siteId))));
+                        measureSiteWait(
+                                siteId,
+                                () -> reader.readSite(
+                                        sites.getSite(siteId), demand, slice.dates(), connectedSites.contains(siteId)),
+                                siteWaitNanos)));
         List<SiteInput> inputs = new ArrayList<>();
         List<SiteStore> unreachableSites = new ArrayList<>();
         requests.forEach((siteId, request) -> {
@@ -269,6 +277,16 @@ final class SharedAggregateReader implements ShardReader.SharedAggregateLease {
                     findReadableVersion(reader, unreachableSites, demand, slice.dates()));
         }
         return inputs;
+    }
+
+    /** A site's input also waits for this hub's workers and memory, so only the time with an unanswered request counts. */
+    private CompletableFuture<SiteInput> measureSiteWait(
+            int siteId, Supplier<CompletableFuture<SiteInput>> read, LongAccumulator siteWaitNanos) {
+        long startNanos = gateway.getBusyNanos(siteId);
+        CompletableFuture<SiteInput> input = read.get();
+        return input.isDone()
+                ? input
+                : input.whenComplete((_, _) -> siteWaitNanos.accumulate(gateway.getBusyNanos(siteId) - startNanos));
     }
 
     /** An unreachable site cannot replace a damaged segment, so only verified segments make a version readable. */

@@ -14,19 +14,38 @@ import dev.carpool.transport.protocol.ColumnRequest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 
-/** A gateway that records the sites' confirmations, for the status page. */
+/** A gateway that records the sites' confirmations, for the status page, and the time that they take to reply. */
 public final class ObservedSiteGateway implements SiteGateway {
     private final SiteGateway delegate;
     private final Map<Integer, Long> completeAtNanos = new ConcurrentHashMap<>();
+    private final Map<Integer, BusyTime> busyTimes = new ConcurrentHashMap<>();
+    private final LongSupplier nanoClock;
 
-    public ObservedSiteGateway(SiteGateway delegate) {
+    /** A site's unanswered requests at an instant, and the total time before it during which there was one. */
+    private record BusyTime(int requestCount, long totalNanos, long updatedAtNanos) {
+        static final BusyTime ZERO = new BusyTime(0, 0, 0);
+
+        long getTotalNanos(long nowNanos) {
+            return totalNanos + (requestCount == 0 ? 0 : nowNanos - updatedAtNanos);
+        }
+    }
+
+    public ObservedSiteGateway(SiteGateway delegate, LongSupplier nanoClock) {
         this.delegate = delegate;
+        this.nanoClock = nanoClock;
+    }
+
+    @Override
+    public long getBusyNanos(int siteId) {
+        return busyTimes.getOrDefault(siteId, BusyTime.ZERO).getTotalNanos(nanoClock.getAsLong());
     }
 
     @Override
@@ -55,17 +74,18 @@ public final class ObservedSiteGateway implements SiteGateway {
         CompletableFuture<SiteAdvance> future =
                 delegate.advance(siteId, fromVersion, toVersion, changeColumns, queryIds, shouldDownload);
         var _ = future.thenAccept(advance -> recordConfirmation(siteId, advance.completeAtNanos()));
-        return future;
+        return observeRequest(siteId, future);
     }
 
     @Override
     public CompletableFuture<Transfer> fetchColumns(int siteId, ColumnRequest request, List<Long> queryIds) {
-        return delegate.fetchColumns(siteId, request, queryIds);
+        CompletableFuture<Transfer> future = delegate.fetchColumns(siteId, request, queryIds);
+        return queryIds.isEmpty() ? future : observeRequest(siteId, future);
     }
 
     @Override
     public CompletableFuture<ColumnCosts> getColumnCosts(int siteId, String table) {
-        return delegate.getColumnCosts(siteId, table);
+        return observeRequest(siteId, delegate.getColumnCosts(siteId, table));
     }
 
     @Override
@@ -77,7 +97,8 @@ public final class ObservedSiteGateway implements SiteGateway {
             long toVersion,
             List<Long> queryIds,
             LongPredicate shouldDownload) {
-        return delegate.fetch(siteId, definition, dates, fromVersion, toVersion, queryIds, shouldDownload);
+        return observeRequest(
+                siteId, delegate.fetch(siteId, definition, dates, fromVersion, toVersion, queryIds, shouldDownload));
     }
 
     /** Returns a store that also records the confirmations of site 0, which do not pass through this gateway. */
@@ -168,6 +189,21 @@ public final class ObservedSiteGateway implements SiteGateway {
         Map<Integer, Long> ages = new HashMap<>();
         completeAtNanos.forEach((siteId, nanos) -> ages.put(siteId, TimeUnit.NANOSECONDS.toMillis(now - nanos)));
         return ages;
+    }
+
+    /** Returns {@code reply} itself, whose cancellation releases the transfer. */
+    private <T> CompletableFuture<T> observeRequest(int siteId, CompletableFuture<T> reply) {
+        addRequestCount(siteId, 1);
+        var _ = reply.whenComplete((_, _) -> addRequestCount(siteId, -1));
+        return reply;
+    }
+
+    private void addRequestCount(int siteId, int addedCount) {
+        busyTimes.compute(siteId, (_, known) -> {
+            BusyTime before = Objects.requireNonNullElse(known, BusyTime.ZERO);
+            long nowNanos = nanoClock.getAsLong();
+            return new BusyTime(before.requestCount() + addedCount, before.getTotalNanos(nowNanos), nowNanos);
+        });
     }
 
     private void recordConfirmation(int siteId, long nanos) {

@@ -235,7 +235,10 @@ final class PartialResultReader {
                                     aggregateRows.aggregateRowCount(),
                                     0,
                                     siteLinkBytes,
-                                    lease.getChargedBytes(partialResult.sites())));
+                                    lease.getChargedBytes(partialResult.sites()),
+                                    0,
+                                    0,
+                                    aggregateRows.siteWaitNanos() / 1000));
                 });
     }
 

@@ -55,7 +55,8 @@ final class TransferAccounting {
                             0,
                             -profile.chargedBytes() * repeatedCount / siteCount,
                             0,
-                            -profile.siteCpuMicros() * repeatedCount / siteCount));
+                            -profile.siteCpuMicros() * repeatedCount / siteCount,
+                            0));
                 }
                 total = total.add(profile);
             }

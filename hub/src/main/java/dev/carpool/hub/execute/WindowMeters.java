@@ -75,7 +75,7 @@ final class WindowMeters {
                 .divide(task.fragment().queryCount());
         Cost transfers =
                 getMeter(transferMeters, sharedAggregateIndex).getCost().divide(consumerCount);
-        return new InputProfile(0, 0, 0, 0, evaluation.hubCpuMicros(), transfers.siteCpuMicros());
+        return new InputProfile(0, 0, 0, 0, evaluation.hubCpuMicros(), transfers.siteCpuMicros(), 0);
     }
 
     Optional<CostReport> takeReport(long windowId) {

@@ -49,6 +49,11 @@ public interface SiteGateway {
         return CopyReport.EMPTY;
     }
 
+    /** Returns the total time during which a site has had an unanswered request, other than a background copy of columns. */
+    default long getBusyNanos(int siteId) {
+        return 0;
+    }
+
     /** Returns the statistics that connected sites have reported, by site id and table name. */
     Map<Integer, Map<String, TableStatistics>> getStatistics();
 

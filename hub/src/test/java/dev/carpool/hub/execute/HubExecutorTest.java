@@ -145,6 +145,14 @@ class HubExecutorTest {
     }
 
     @Test
+    void reportsTheLongestWaitForASiteOfAnyHub() {
+        openWindow(1, IntRanges.of(3));
+        RunQuery.Completed completed =
+                (RunQuery.Completed) startQuery(1, SUM_SQL, null).join();
+        assertThat(completed.profile().inputs().getFirst().siteWaitMicros()).isEqualTo(3_000_000);
+    }
+
+    @Test
     void keepsAPartialResultThatArrivesBeforeItsTasks() throws InterruptedException {
         List<String> methodNames = recordPeerCalls("hub-1");
         call("hub-2", HubMethods.RUN_TASKS, createTasks("hub-2", 1, Map.of(), List.of()));

@@ -85,7 +85,8 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
                 config,
                 new LiveTopology(config),
                 new HubExecutor.Resources(database, database, workers, memory, this::getNanoTime, () -> isShortOfCpu),
-                new HubExecutor.Sources(new ObservedSiteGateway(this), this, this, new LiveShards(config.name())),
+                new HubExecutor.Sources(
+                        new ObservedSiteGateway(this, this::getNanoTime), this, this, new LiveShards(config.name())),
                 peers);
         RpcHandlers handlers = new RpcHandlers();
         executor.registerMethods(handlers, ExitCause.UNKNOWN);
@@ -222,7 +223,10 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
             long completeAtNanos =
                     getNanoTime() - TimeUnit.MINUTES.toNanos(fragment.sites().getStart(0));
             return readGate.thenApply(_ -> new FragmentAggregateRows(
-                    chunks, fragment.sites().getSize(), new Freshness(completeAtNanos, 77, unreachableSites)));
+                    chunks,
+                    fragment.sites().getSize(),
+                    new Freshness(completeAtNanos, 77, unreachableSites),
+                    TimeUnit.SECONDS.toNanos(fragment.sites().getStart(0))));
         }
 
         @Override

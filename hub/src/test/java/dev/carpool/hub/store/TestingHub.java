@@ -17,6 +17,7 @@ import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.hub.aggregate.ShardReader;
 import dev.carpool.hub.aggregate.ShardReader.FragmentAggregateRows;
 import dev.carpool.hub.aggregate.ShardReader.SharedAggregateLease;
+import dev.carpool.hub.execute.ObservedSiteGateway;
 import dev.carpool.hub.store.StoreSettings.Materialization;
 import dev.carpool.storage.Database;
 import dev.carpool.transport.codec.ChunkCodec;
@@ -103,7 +104,7 @@ final class TestingHub implements AutoCloseable {
                 catalog,
                 settings,
                 database,
-                gateway,
+                new ObservedSiteGateway(gateway, nanos::get),
                 gateway,
                 workers,
                 evaluator,
