@@ -8,9 +8,8 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.duckdb.DuckDBDataChunkWriter;
@@ -27,6 +26,7 @@ final class ChunkScanFunction
         implements DuckDBTableFunction<ChunkScan, Queue<ChunkScan.LazyBatch>, ChunkScanFunction.Cursor> {
     static final String NAME = "carpool_chunks";
     private static final int ROWS_PER_THREAD = 100_000;
+    private static final int RECENT_TEXT_COUNT = 256;
 
     /** One thread's position. */
     static final class Cursor {
@@ -114,36 +114,41 @@ final class ChunkScanFunction
             VectorLayout.markAllValid(vector);
         }
         if (index < cursor.labels.size()) {
-            long label = cursor.labels.get(index);
-            for (int row = 0; row < count; row++) {
-                writeValue(data, layout.width(), offset + row, label);
-            }
+            long[] labels = new long[count];
+            Arrays.fill(labels, cursor.labels.get(index));
+            layout.writeValues(labels, 0, count, data, offset);
             return;
         }
         switch (cursor.batch.columns().get(index - cursor.labels.size())) {
             case ColumnVector.Longs longs -> {
                 layout.verifyRange(longs, cursor.row, count);
-                for (int row = 0; row < count; row++) {
-                    writeValue(data, layout.width(), offset + row, longs.get(cursor.row + row));
-                }
-                for (int row = longs.findNextNull(cursor.row);
-                        row >= 0 && row < cursor.row + count;
-                        row = longs.findNextNull(row + 1)) {
-                    vector.setNull((long) offset + row - cursor.row);
-                }
+                layout.writeValues(longs.getValues(), cursor.row, count, data, offset);
+                VectorLayout.markNulls(vector, longs.getNulls().get(cursor.row, cursor.row + count), offset);
             }
-            case ColumnVector.Texts texts -> {
-                // The driver makes a native call for each text, so a repeated one copies the entry of its first row.
-                Map<String, Integer> firstRows = new HashMap<>();
-                for (int row = offset; row < offset + count; row++) {
-                    String text = texts.get(cursor.row + row - offset);
-                    Integer firstRow = text == null || !layout.isText() ? null : firstRows.putIfAbsent(text, row);
-                    if (firstRow == null) {
-                        writeText(cursor, vector, layout, row, text);
-                    } else {
-                        VectorLayout.copyText(data, firstRow, row);
-                    }
-                }
+            case ColumnVector.Texts texts -> writeTexts(cursor, texts, count, layout, vector, offset);
+        }
+    }
+
+    /** A text that has occurred recently copies the entry of that row. */
+    private static void writeTexts(
+            Cursor cursor,
+            ColumnVector.Texts texts,
+            int count,
+            VectorLayout layout,
+            DuckDBWritableVector vector,
+            int offset) {
+        ByteBuffer data = VectorLayout.getData(vector);
+        @Nullable String[] recentTexts = new String[RECENT_TEXT_COUNT];
+        int[] recentRows = new int[RECENT_TEXT_COUNT];
+        for (int row = offset; row < offset + count; row++) {
+            String text = texts.get(cursor.row + row - offset);
+            int slot = text == null ? 0 : text.hashCode() & (RECENT_TEXT_COUNT - 1);
+            if (text != null && text.equals(recentTexts[slot]) && layout.isText()) {
+                VectorLayout.copyText(data, recentRows[slot], row);
+            } else {
+                writeText(cursor, vector, layout, row, text);
+                recentTexts[slot] = text;
+                recentRows[slot] = row;
             }
         }
     }
@@ -161,17 +166,6 @@ final class ChunkScanFunction
                 throw layout.createOverflowException(text);
             }
             vector.setBigDecimal(row, value);
-        }
-    }
-
-    private static void writeValue(ByteBuffer data, int width, int row, long value) {
-        switch (width) {
-            case 1 -> data.put(row, (byte) value);
-            case 2 -> data.putShort(row * width, (short) value);
-            case 4 -> data.putInt(row * width, (int) value);
-            case 8 -> data.putLong(row * width, value);
-            case VectorLayout.WIDE -> data.putLong(row * width, value).putLong(row * width + Long.BYTES, value >> 63);
-            default -> throw new CarpoolException(ErrorCode.DATA_CORRUPTED, "Chunk has numbers in a text column");
         }
     }
 

@@ -9,6 +9,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.sql.SQLException;
+import java.util.BitSet;
 import org.duckdb.DuckDBColumnType;
 import org.duckdb.DuckDBLogicalType;
 import org.duckdb.DuckDBReadableVector;
@@ -74,13 +75,71 @@ record VectorLayout(SqlType type, DuckDBColumnType vectorType, int width) {
         }
     }
 
+    /** Marks the row {@code offset + i} as NULL for each bit {@code i} of {@code nulls}, a word at a time. */
+    static void markNulls(DuckDBWritableVector vector, BitSet nulls, int offset) {
+        ByteBuffer validity = (ByteBuffer) WRITABLE_VALIDITY.get(vector);
+        long[] words = nulls.toLongArray();
+        int shift = offset % Long.SIZE;
+        long carriedBits = 0;
+        for (int index = 0; index < words.length || carriedBits != 0; index++) {
+            long word = index < words.length ? words[index] : 0;
+            int position = (offset / Long.SIZE + index) * Long.BYTES;
+            validity.putLong(position, validity.getLong(position) & ~(word << shift | carriedBits));
+            carriedBits = shift == 0 ? 0 : word >>> (Long.SIZE - shift);
+        }
+    }
+
+    /** Converts {@code count} values from {@code start} on to the vector's width, and copies them in bulk to its rows from {@code offset} on. */
+    void writeValues(long[] values, int start, int count, ByteBuffer data, int offset) {
+        switch (width) {
+            case Byte.BYTES -> {
+                byte[] bytes = new byte[count];
+                for (int row = 0; row < count; row++) {
+                    bytes[row] = (byte) values[start + row];
+                }
+                data.put(offset, bytes);
+            }
+            case Short.BYTES -> {
+                short[] shorts = new short[count];
+                for (int row = 0; row < count; row++) {
+                    shorts[row] = (short) values[start + row];
+                }
+                data.asShortBuffer().put(offset, shorts);
+            }
+            case Integer.BYTES -> {
+                int[] ints = new int[count];
+                for (int row = 0; row < count; row++) {
+                    ints[row] = (int) values[start + row];
+                }
+                data.asIntBuffer().put(offset, ints);
+            }
+            case Long.BYTES -> data.asLongBuffer().put(offset, values, start, count);
+            case WIDE -> {
+                long[] words = new long[2 * count];
+                for (int row = 0; row < count; row++) {
+                    words[2 * row] = values[start + row];
+                    words[2 * row + 1] = values[start + row] >> 63;
+                }
+                data.asLongBuffer().put(2 * offset, words);
+            }
+            default -> throw new CarpoolException(ErrorCode.DATA_CORRUPTED, "Chunk has numbers in a text column");
+        }
+    }
+
     /** Throws NUMERIC_VALUE_OUT_OF_RANGE for a value with too many digits, so that a reader may ask for a narrower decimal. */
-    void verifyRange(ColumnVector.Longs values, int start, int count) {
+    void verifyRange(ColumnVector.Longs vector, int start, int count) {
         if (vectorType == DuckDBColumnType.DECIMAL && width < WIDE) {
-            long limit = Math.powExact(10L, type.precision());
+            long maximum = Math.powExact(10L, type.precision()) - 1;
+            long[] values = vector.getValues();
+            // This loop has no branch, so the JIT compiler vectorizes it. A difference wraps only if the other is
+            // negative.
+            long signs = 0;
             for (int row = start; row < start + count; row++) {
-                if (values.get(row) >= limit || values.get(row) <= -limit) {
-                    throw createOverflowException(Long.toString(values.get(row)));
+                signs |= (maximum - values[row]) | (maximum + values[row]);
+            }
+            for (int row = start; signs < 0 && row < start + count; row++) {
+                if (values[row] > maximum || values[row] < -maximum) {
+                    throw createOverflowException(Long.toString(values[row]));
                 }
             }
         }

@@ -158,6 +158,27 @@ class ChunkIoTest {
         }
     }
 
+    /** The chunks start at any bit of a vector's validity words. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 8, 17, 30})
+    void scanKeepsNullsAndDecimalsOfEachWidthAcrossChunks(int precision) throws SQLException {
+        String sql =
+                "SELECT i, CAST(if(hash(i) %% 3 = 0, NULL, i %% 1999 - 999) AS DECIMAL(%d,0)) FROM range(%d, %d) r(i)";
+        List<Column> columns = List.of(new Column("i", SqlType.BIGINT), new Column("n", SqlType.numeric(precision, 0)));
+        List<byte[]> chunks = new ArrayList<>();
+        for (int start = 0; start < 9000; start += 225) {
+            chunks.addAll(ChunkIo.export(
+                    connection,
+                    sql.formatted(precision, start, start + 225),
+                    columns.stream().map(Column::type).toList()));
+        }
+        try (ChunkScan scan = ChunkScan.open(columns, chunks)) {
+            assertThat(database.queryLong("SELECT count(*) FROM (%s INTERSECT FROM %s)"
+                            .formatted(sql.formatted(precision, 0, 9000), scan.getRelationSql())))
+                    .isEqualTo(9000);
+        }
+    }
+
     @Test
     void scanRepeatsShortAndLongTextsAcrossChunks() throws SQLException {
         String sql = "SELECT i, nullif(repeat('é', i %% 11), 'é') FROM range(%d, %d) r(i)";
