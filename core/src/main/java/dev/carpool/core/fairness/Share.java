@@ -30,7 +30,7 @@ public record Share(int id, int weight) {
         return new Share((int) checksum.getValue() & Integer.MAX_VALUE, weight);
     }
 
-    boolean isUser() {
+    public boolean isUser() {
         return id >= 0;
     }
 }

@@ -45,6 +45,9 @@ public final class WorkerPool implements AutoCloseable {
     @GuardedBy("this")
     private int longTaskCount;
 
+    /** When a task of a burst was last submitted or started. */
+    private volatile long burstTaskNanos = startNanos - Duration.ofDays(1).toNanos();
+
     /**
      * The order of the tasks of one query or fragment. Tasks without one are bulk work that has just arrived.
      *
@@ -79,8 +82,7 @@ public final class WorkerPool implements AutoCloseable {
         double rowCount =
                 ((double) priority.baseRowCount() + (double) inputRowCount) / Math.max(1, priority.queryCount());
         long delayNanos = (long) ((double) MAX_DELAY_NANOS * rowCount / (rowCount + HALF_DELAY_ROW_COUNT));
-        return executor.submit(
-                WorkOwner.getCurrent(), getTaskClass(TaskClass.BULK), getArrivalRank(priority) + delayNanos, work);
+        return submitTask(WorkOwner.getCurrent(), TaskClass.BULK, getArrivalRank(priority) + delayNanos, work);
     }
 
     /** Blocks the calling thread until the work has run. */
@@ -133,6 +135,11 @@ public final class WorkerPool implements AutoCloseable {
         return executor.getWorkerCount();
     }
 
+    /** Returns whether a task of a user's burst was submitted or started within a duration. */
+    public boolean hasBurstTaskWithin(Duration duration) {
+        return System.nanoTime() - burstTaskNanos < duration.toNanos();
+    }
+
     /** Returns how many more tasks of the calling thread would start at once. */
     public int getIdleCount() {
         return executor.countIdleWorkers(WorkOwner.getCurrent().share(), getTaskClass(TaskClass.BULK));
@@ -159,8 +166,19 @@ public final class WorkerPool implements AutoCloseable {
 
     /** Short tasks go by the arrival of their query, so the last step of one query precedes the first step of a later one. */
     private <T> CompletableFuture<T> submitShort(WorkOwner owner, Supplier<T> work) {
-        return executor.submit(
-                owner, getTaskClass(TaskClass.SHORT), Long.MIN_VALUE / 2 + getArrivalRank(getPriority()), work);
+        return submitTask(owner, TaskClass.SHORT, Long.MIN_VALUE / 2 + getArrivalRank(getPriority()), work);
+    }
+
+    private <T> CompletableFuture<T> submitTask(WorkOwner owner, TaskClass classInBurst, long rank, Supplier<T> work) {
+        Priority priority = PRIORITY.get();
+        if (priority == null || priority.isInteractive() || !owner.share().isUser()) {
+            return executor.submit(owner, getTaskClass(classInBurst), rank, work);
+        }
+        burstTaskNanos = System.nanoTime();
+        return executor.submit(owner, classInBurst, rank, () -> {
+            burstTaskNanos = System.nanoTime();
+            return work.get();
+        });
     }
 
     /** The age is bounded, because a background thread can keep the priority of the query that started it. */

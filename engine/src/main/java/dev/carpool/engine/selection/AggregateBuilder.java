@@ -24,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
@@ -74,7 +75,7 @@ public record AggregateBuilder(WorkerPool workers, TaskSizes sizes, SelectionLim
      *
      * @param getInputs returns the inputs at a version
      * @param ancestors other aggregates of the table
-     * @param isStopped tells whether to leave out the remaining partitions
+     * @param isStopped tells whether to leave out the unfinished partitions
      * @param isOversized is set if a partition has too many rows
      */
     IntRanges buildDates(
@@ -109,8 +110,11 @@ public record AggregateBuilder(WorkerPool workers, TaskSizes sizes, SelectionLim
                     }
                     IntRanges partition = Periods.selectWhole(tried.intersect(readable), format.getPeriodLength());
                     try {
-                        pieces.addAll(buildPartition(aggregate, inputs, shard, ancestors, partition, isOversized));
+                        pieces.addAll(
+                                buildPartition(aggregate, inputs, shard, ancestors, partition, isStopped, isOversized));
                         return new Outcome(tried, partition);
+                    } catch (CancellationException e) {
+                        return new Outcome(IntRanges.EMPTY, IntRanges.EMPTY);
                     } catch (UnsupportedAggregationException e) {
                         LOG.debug("A partition of an aggregate cannot be built: {}", e.getMessage());
                         return new Outcome(tried, IntRanges.EMPTY);
@@ -141,6 +145,7 @@ public record AggregateBuilder(WorkerPool workers, TaskSizes sizes, SelectionLim
             ShardRows shard,
             List<MaterializedAggregate> ancestors,
             IntRanges dates,
+            BooleanSupplier isStopped,
             AtomicBoolean isOversized) {
         AggregateFormat format = aggregate.getFormat();
         // A partition of months is one month, so it has no week that spans two.
@@ -164,8 +169,16 @@ public record AggregateBuilder(WorkerPool workers, TaskSizes sizes, SelectionLim
                         * CandidateSearch.MAX_ROWS_PER_SOURCE_ROW
                         * (double) dates.stream().mapToLong(shard::countRows).sum());
         long maxBytes = Math.min(sizes.maxFlushBytes(), maxAggregationBytes / 2);
+        Runnable throwIfStopped = () -> {
+            if (isStopped.getAsBoolean()) {
+                throw new CancellationException("The build was stopped");
+            }
+        };
         PartialAggregateRows output = new PartialAggregateRows(
-                maxBytes, aggregate.hasSiteKey() ? sizes.maxSharedBytes() : maxBytes, () -> {}, (rows, isSigned) -> {
+                maxBytes,
+                aggregate.hasSiteKey() ? sizes.maxSharedBytes() : maxBytes,
+                throwIfStopped,
+                (rows, isSigned) -> {
                     pieces.add(new Revision.Piece(format.convertRows(rows), dates, isSigned));
                     if (Revision.countRows(pieces) > maxRowCount) {
                         isOversized.set(true);

@@ -41,7 +41,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides in the background which aggregates to build. While few reads are queued, it builds those that the past reads
+ * Decides in the background which aggregates to build. Between bursts, it builds those that the past reads
  * suggest, on half of the workers. Only while seconds of reads are queued does it build ahead of them, and only those that repay
  * their cost on these reads. It is thread-safe.
  */
@@ -51,7 +51,13 @@ public final class AggregateSelector {
     private static final Duration HISTORY_INTERVAL = Duration.ofSeconds(1);
 
     /** A longer burst is a sustained load, which the aggregates would relieve. */
-    private static final Duration MAX_HISTORY_DELAY = Duration.ofSeconds(30);
+    private static final Duration MAX_HISTORY_DELAY = Duration.ofSeconds(60);
+
+    /** A hub's workers can be idle this long within a burst, between its windows or while it awaits other nodes. */
+    private static final Duration BURST_TIMEOUT = Duration.ofSeconds(4);
+
+    /** New versions wait for maintenance, so it yields only while a burst keeps the workers busy. */
+    private static final Duration BUSY_TIMEOUT = Duration.ofMillis(200);
 
     /** Columns arrive site by site, so an aggregate of only some sites waits this long for the others. */
     private static final Duration PARTIAL_COPY_DELAY = Duration.ofSeconds(90);
@@ -173,7 +179,8 @@ public final class AggregateSelector {
 
     /** Blocks while the workers are busy with reads, until a value of {@link System#nanoTime} at the latest. */
     public void awaitIdleWorkers(long deadlineNanos) {
-        while (isBusy() && System.nanoTime() - deadlineNanos < 0) {
+        while ((isBusy() || builder.workers().hasBurstTaskWithin(BUSY_TIMEOUT))
+                && System.nanoTime() - deadlineNanos < 0) {
             LockSupport.parkNanos(POLL_INTERVAL.toNanos());
         }
     }
@@ -184,6 +191,10 @@ public final class AggregateSelector {
 
     private boolean isBusy() {
         return queuedCost.get() / builder.workers().getWorkerCount() > BUSY_ROWS_PER_WORKER;
+    }
+
+    private boolean mustYield() {
+        return isClosed || isBusy() || builder.workers().hasBurstTaskWithin(BURST_TIMEOUT);
     }
 
     private void startThread() {
@@ -225,8 +236,8 @@ public final class AggregateSelector {
                 long deadlineNanos = System.nanoTime() + MAX_HISTORY_DELAY.toNanos();
                 buildForHistory(() -> isClosed || System.nanoTime() - deadlineNanos > 0);
                 historyNanos = System.nanoTime();
-            } else if (elapsed.compareTo(HISTORY_INTERVAL) > 0 && queuedReads.isEmpty()) {
-                buildForHistory(() -> isClosed || isBusy());
+            } else if (elapsed.compareTo(HISTORY_INTERVAL) > 0 && !mustYield()) {
+                buildForHistory(this::mustYield);
                 historyNanos = System.nanoTime();
                 examinedCost = 0;
             } else {

@@ -34,6 +34,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -133,6 +134,24 @@ class MaterializedAggregateTest {
 
         assertThat(reads.countScannedRows("segment")).isEqualTo(scannedCount);
         assertThat(reads.countScannedRows("correction")).isEqualTo(correctedCount);
+    }
+
+    /** Each attempt is stopped later than the one before, so some are stopped within a partition. */
+    @Test
+    void stoppedBuildsResumeWithoutLosingDates() {
+        replaceEvaluator(256 << 20, TaskSizes.DEFAULT, NEVER);
+        Read read = createRead("SELECT day, channel, sum(amount) FROM sales GROUP BY 1, 2", ALL_SITES);
+        assertMatchesSql(read, replicas.getVersion());
+        for (int checkCount = 1; checkCount < 30; checkCount++) {
+            AtomicInteger remainingCount = new AtomicInteger(checkCount);
+            reads.evaluator.materialization.selector.buildForHistory(() -> remainingCount.decrementAndGet() < 0);
+        }
+        reads.evaluator.materialization.selector.buildForHistory(() -> false);
+        double scannedCount = reads.countScannedRows("segment");
+
+        assertMatchesSql(read, replicas.getVersion());
+
+        assertThat(reads.countScannedRows("segment")).isEqualTo(scannedCount);
     }
 
     /** The rows span three months, of which the second starts on a Friday. */

@@ -2,7 +2,10 @@ package dev.carpool.engine.compute;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.carpool.core.fairness.Share;
+import dev.carpool.core.fairness.WorkOwner;
 import dev.carpool.storage.Database;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -73,6 +76,19 @@ class WorkerPoolTest {
 
         assertThat(workers.callEach(List.of("plan"), 1, String::length)).containsExactly(4);
         assertThat(workers.callUnbounded(100, () -> "residual")).isEqualTo("residual");
+    }
+
+    @Test
+    void onlyTheTasksOfAUsersBurstCountAsABurst() {
+        Duration window = Duration.ofHours(1);
+        WorkOwner user = new WorkOwner(Share.forUser("analyst", Share.DEFAULT_WEIGHT));
+        submitTask(false, 0, 0, () -> true).join();
+        user.call(() -> submitTask(true, 0, 0, () -> true)).join();
+        assertThat(workers.hasBurstTaskWithin(window)).isFalse();
+
+        user.call(() -> submitTask(false, 0, 0, () -> true)).join();
+
+        assertThat(workers.hasBurstTaskWithin(window)).isTrue();
     }
 
     private CompletableFuture<Boolean> submitTask(
