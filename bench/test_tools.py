@@ -10,7 +10,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from cluster_driver import DEFAULT_LAUNCHER
+from cluster_driver import DEFAULT_LAUNCHER, wait_until
 
 LAUNCHER = os.environ.get("CARPOOL_LAUNCHER", DEFAULT_LAUNCHER)
 # The nodes live too briefly for the optimizing compiler to repay its CPU time.
@@ -31,9 +31,12 @@ class ToolTest(unittest.TestCase):
     def setUp(self):
         self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
 
-    def run_tool(self, tool, command, *arguments, expected_status=0):
+    def build_command(self, tool, command, *arguments):
         line = [sys.executable, Path(__file__).parent / tool, command, f"--launcher={LAUNCHER}"]
-        line += [f"--directory={self.directory / 'cluster'}", *arguments]
+        return [*line, f"--directory={self.directory / 'cluster'}", *arguments]
+
+    def run_tool(self, tool, command, *arguments, expected_status=0):
+        line = self.build_command(tool, command, *arguments)
         result = subprocess.run(line, env=VARIABLES, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
         self.assertEqual(result.returncode, expected_status, result.stdout)
         return result.stdout
@@ -58,6 +61,11 @@ class ToolTest(unittest.TestCase):
 
         self.addCleanup(self.run_tool, "distributed", "stop", *machine)
         self.run_tool("distributed", "start", *machine)
+        samples_file = self.directory / "samples.jsonl"
+        sampler = subprocess.Popen(self.build_command("distributed", "sample", *machine, f"--output={samples_file}"))
+        self.addCleanup(sampler.wait)
+        self.addCleanup(sampler.terminate)
+        wait_until(lambda: samples_file.exists() and '"machine"' in samples_file.read_text(), "the first sample")
         options = ["--workload=cold-burst", "--burst-size=20"]
         output = self.run_tool("distributed", "replay", f"--output-directory={self.directory}", "--", *options)
 
@@ -67,6 +75,11 @@ class ToolTest(unittest.TestCase):
         self.assertGreater(usage["site-1"]["cpu_seconds"], 0)
         self.assertGreater(usage["site-1"]["ledger sent"], 0)
         self.assertGreater(usage["site-1"]["interface lo sent"], usage["site-1"]["ledger sent"])
+
+        history_file = self.directory / "cluster" / "history.jsonl"
+        output = self.run_tool("distributed", "summarize", f"--history={history_file}", f"--samples={samples_file}")
+        self.assertIn("| Cold burst | 20 | 0 |", output)
+        self.assertIn("| Cold burst | hub |", output)
 
 
 if __name__ == "__main__":

@@ -67,3 +67,11 @@ since been used for tuning. So the same layout and phases run again, with a new 
 - One `spending_of_promotion_buyers` of second 1880 was still unanswered at 2115, when its store was paused, and failed with 08006 at 2180. The other 1,999 queries of its burst took at most 24 s. It was not examined.
 
 Next: start no copy of columns while a hub is saturated, find out what that query waited for, and evaluate those templates' expressions in the engine.
+
+## Third question
+
+Do the changes to the hubs' general path, their background work and their restart remove the cliff at 640 sites? A chain-wide query waits for the slowest of 20 hubs, the leader plans for all of them,
+and 664 nodes restart at once after a power loss. One machine holds one shard, so it shows none of these.
+
+The run repeats the layout, data and trace of the run at 69388869. `bench/distributed trace` cuts that trace again: its first 2,230 s have the same 39,101 queries by count, and the earlier file was not kept. Two bursts follow.
+The paused zone resumes at second 2260. One hub is paused half a second into the burst of second 2350, and every node loses power during that of second 2440. No tuning for this run used the `held-out` templates.

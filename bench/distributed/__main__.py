@@ -9,7 +9,10 @@ sys.path.append(str(Path(__file__).resolve().parents[1]))
 from cluster_driver import DEFAULT_LAUNCHER
 from machine import start_nodes, stop_nodes
 from measurement import replay_workload
+from peak_trace import write_peak_trace
 from preparation import parse_link, prepare_cluster
+from sampling import sample_machine
+from summary import summarize_run
 
 
 def create_parser() -> argparse.ArgumentParser:
@@ -55,6 +58,19 @@ def create_parser() -> argparse.ArgumentParser:
     replay.add_argument("--output-directory", type=Path, required=True, help="receives report.json and nodes.json")
     replay.add_argument("options", nargs="*", help="options of carpool replay, after --")
     replay.set_defaults(handler=replay_workload)
+    trace = commands.add_parser("trace", parents=[common], help="write the trace of the run at 640 sites")
+    trace.add_argument("--templates", required=True, metavar="GROUP")
+    trace.add_argument("--seed", type=int, required=True, metavar="N", help="the other dashboards have the next seed")
+    trace.add_argument("--output", type=Path, required=True)
+    trace.set_defaults(handler=write_peak_trace)
+    sample = commands.add_parser("sample", parents=[machine], help="record this machine's CPU time until the process is ended")
+    sample.add_argument("--output", type=Path, required=True)
+    sample.set_defaults(handler=sample_machine)
+    summarize = commands.add_parser("summarize", parents=[common], help="print the waits and CPU time in each phase of that trace")
+    summarize.add_argument("--history", type=Path, required=True, help="the replay's history")
+    summarize.add_argument("--samples", type=Path, nargs="+", required=True, help="the output of sample on each machine")
+    summarize.add_argument("--hub-cores", type=int, default=8, metavar="N", help="default: 8")
+    summarize.set_defaults(handler=summarize_run)
     return parser
 
 
