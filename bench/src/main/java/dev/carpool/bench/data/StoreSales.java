@@ -113,7 +113,7 @@ public final class StoreSales {
     }
 
     /** Most customers shop at their home store, and a few of them account for most visits. */
-    private long drawCustomerId(SplittableRandom random) {
+    public long drawCustomerId(SplittableRandom random) {
         int storeCount = chain.getSpec().storeCount();
         int homeIndex =
                 (store.id() - 1 + (random.nextDouble() < 0.85 ? 0 : 1 + Randomness.nextZipfIndex(random, storeCount)))

@@ -7,6 +7,7 @@ import dev.carpool.bench.data.Promotions;
 import dev.carpool.bench.data.Randomness;
 import dev.carpool.bench.data.Receipt;
 import dev.carpool.bench.data.Site;
+import dev.carpool.bench.data.StoreSales;
 import dev.carpool.bench.data.WeightedSampler;
 import dev.carpool.core.SqlText;
 import java.time.LocalDate;
@@ -127,6 +128,8 @@ final class ChainParameters extends QueryParameters {
             case "format" ->
                 SqlText.quoteLiteral(Objects.requireNonNull(store.format()).getLabel());
             case "store" -> String.valueOf(store.id());
+            case "warehouse" -> String.valueOf(Objects.requireNonNull(store.warehouseId()));
+            case "customer" -> String.valueOf(new StoreSales(chain, store).drawCustomerId(random));
             case "department" -> SqlText.quoteLiteral(product.subcategory().department());
             case "category" -> SqlText.quoteLiteral(product.subcategory().category());
             case "subcategory" -> SqlText.quoteLiteral(product.subcategory().name());

@@ -21,6 +21,8 @@ public final class QueryTemplate {
     public enum Group {
         STANDARD,
         EXTENDED,
+        /** Many SQL forms and spellings. ALL omits it, so that its traces stay comparable. */
+        VARIED,
         /** Only for a final measurement, so ALL omits it. */
         HELD_OUT,
         ALL;
@@ -44,8 +46,8 @@ public final class QueryTemplate {
 
         Map<String, Field> readFields(String schemaName) {
             Map<String, Field> fields = Field.readAll("/" + schemaName + "/templates/fields.txt");
-            if (this == HELD_OUT) {
-                fields.putAll(Field.readAll("/" + schemaName + "/templates/held-out-fields.txt"));
+            if (this == VARIED || this == HELD_OUT) {
+                fields.putAll(Field.readAll("/" + schemaName + "/templates/" + this + "-fields.txt"));
             }
             return fields;
         }

@@ -85,6 +85,14 @@ class WorkloadGeneratorTest {
     }
 
     @Test
+    void variedTemplatesAndPanelsAreNotInAll() {
+        assertThat(getTemplateNames(generate(WorkloadSpec.Kind.DASHBOARDS, QueryTemplate.Group.VARIED)))
+                .hasSizeGreaterThan(70)
+                .doesNotContainAnyElementsOf(
+                        getTemplateNames(generate(WorkloadSpec.Kind.DASHBOARDS, QueryTemplate.Group.ALL)));
+    }
+
+    @Test
     void driftChangesTheMostFrequentTemplate() {
         Map<Long, Map<String, Long>> countsByPhase =
                 generate(WorkloadSpec.Kind.DRIFT, QueryTemplate.Group.STANDARD).stream()
