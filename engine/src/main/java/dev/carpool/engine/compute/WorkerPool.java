@@ -145,6 +145,11 @@ public final class WorkerPool implements AutoCloseable {
         return executor.countIdleWorkers(WorkOwner.getCurrent().share(), getTaskClass(TaskClass.BULK));
     }
 
+    /** Returns whether every worker runs a task, of any owner. */
+    public boolean isSaturated() {
+        return executor.getRunningCount() >= workerCount;
+    }
+
     /** Waits for a future, and rethrows its failure without the wrapper. */
     public static <T> T await(CompletableFuture<T> future) {
         try {

@@ -84,6 +84,11 @@ public final class ObservedSiteGateway implements SiteGateway {
     }
 
     @Override
+    public CompletableFuture<?> prioritizeColumns(int siteId, ColumnRequest request, List<Long> queryIds) {
+        return observeRequest(siteId, delegate.prioritizeColumns(siteId, request, queryIds));
+    }
+
+    @Override
     public CompletableFuture<ColumnCosts> getColumnCosts(int siteId, String table) {
         return observeRequest(siteId, delegate.getColumnCosts(siteId, table));
     }

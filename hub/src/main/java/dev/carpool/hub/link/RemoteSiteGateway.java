@@ -187,6 +187,13 @@ final class RemoteSiteGateway implements SiteGateway {
                 RemoteSiteGateway::decodeTransfer);
     }
 
+    /** The site computes equal requests once, with the priority of the most urgent. */
+    @Override
+    public CompletableFuture<?> prioritizeColumns(int siteId, ColumnRequest request, List<Long> queryIds) {
+        return sites.submitRequest(
+                siteId, new SiteRequest.FetchColumns(request, List.copyOf(queryIds)), _ -> false, _ -> true);
+    }
+
     @Override
     public CompletableFuture<ColumnCosts> getColumnCosts(int siteId, String table) {
         return sites.submitRequest(

@@ -121,6 +121,14 @@ public interface SiteGateway {
      */
     CompletableFuture<Transfer> fetchColumns(int siteId, ColumnRequest request, List<Long> queryIds);
 
+    /**
+     * Gives a background transfer that {@link #fetchColumns} has started the priority of some queries at the site, until the
+     * returned future is cancelled. It downloads no spooled payload.
+     */
+    default CompletableFuture<?> prioritizeColumns(int siteId, ColumnRequest request, List<Long> queryIds) {
+        return CompletableFuture.completedFuture(true);
+    }
+
     /** Asks a site for the encoded size of each column of a table. Each call is a round trip. */
     CompletableFuture<ColumnCosts> getColumnCosts(int siteId, String table);
 

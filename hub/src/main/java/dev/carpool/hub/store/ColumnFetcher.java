@@ -6,6 +6,7 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.fairness.WorkOwner;
 import dev.carpool.engine.compute.WorkerPool;
 import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.engine.table.ColumnSegment;
@@ -27,15 +28,11 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -86,13 +83,24 @@ final class ColumnFetcher {
             CompletableFuture<Long> result,
             TransferConsumers consumers,
             boolean isBackground,
-            AtomicBoolean isAwaited,
-            AtomicReference<List<Long>> queryIds) {
-        /** Lets a background transfer pass the gate. Unless it has been sent, the site gives it the queries' priority. */
-        void promote(List<Long> awaitingQueryIds) {
-            queryIds.updateAndGet(current -> current.isEmpty() ? awaitingQueryIds : current);
-            isAwaited.set(true);
-            start.complete(true);
+            CompletableFuture<Waiter> firstWaiter) {
+        /** Lets a background transfer pass the gate, with the priority of the calling thread at the site and at this hub. */
+        void promote(List<Long> queryIds) {
+            if (!queryIds.isEmpty()) {
+                firstWaiter.complete(new Waiter(queryIds));
+                start.complete(true);
+            }
+        }
+    }
+
+    /** The queries for which a thread works, which are none in the background, and its priority. */
+    private record Waiter(List<Long> queryIds, WorkOwner owner, WorkerPool.Priority priority) {
+        Waiter(List<Long> queryIds) {
+            this(queryIds, WorkOwner.getCurrent(), WorkerPool.getPriority());
+        }
+
+        <T> T call(Supplier<T> work) {
+            return owner.call(() -> WorkerPool.callWithPriority(priority, work));
         }
     }
 
@@ -222,29 +230,20 @@ final class ColumnFetcher {
                 consumers.addConsumer();
                 CompletableFuture<Boolean> start = new CompletableFuture<>();
 
-                AtomicBoolean isAwaited = new AtomicBoolean(!isBackground);
-                AtomicReference<List<Long>> queryIds = new AtomicReference<>(context.getQueryIds(site.siteId));
+                CompletableFuture<Waiter> firstWaiter = new CompletableFuture<>();
                 RunningTransfer transfer = new RunningTransfer(
                         start,
                         BlockingTasks.startTask(() -> {
                             CompletableFuture.anyOf(start, consumers.abandoned).join();
-                            backgroundGate.awaitOpen(() -> isAwaited.get() || consumers.abandoned.isDone());
+                            backgroundGate.awaitOpen(() -> firstWaiter.isDone() || consumers.abandoned.isDone());
                             return consumers.abandoned.isDone()
                                     ? 0
-                                    : runTransfer(
-                                            state,
-                                            request,
-                                            ranges,
-                                            context,
-                                            Objects.requireNonNull(queryIds.get()),
-                                            consumers,
-                                            isAwaited::get);
+                                    : runTransfer(state, request, ranges, context, consumers, firstWaiter);
                         }),
                         consumers,
                         isBackground,
-                        isAwaited,
-                        queryIds);
-                scheduleStart(transfer);
+                        firstWaiter);
+                scheduleStart(transfer, context);
                 awaited.add(transfer);
                 transfers.put(request, transfer);
             }
@@ -253,12 +252,12 @@ final class ColumnFetcher {
     }
 
     @GuardedBy("this")
-    private void scheduleStart(RunningTransfer transfer) {
+    private void scheduleStart(RunningTransfer transfer, ReadContext context) {
         if (transfer.isBackground()) {
             var _ = lastBackgroundResult.whenComplete((_, _) -> transfer.start().complete(true));
             lastBackgroundResult = transfer.result();
         } else {
-            transfer.start().complete(true);
+            transfer.promote(context.getQueryIds(site.siteId));
         }
     }
 
@@ -312,15 +311,13 @@ final class ColumnFetcher {
             ColumnRequest request,
             List<RequestedDates> ranges,
             ReadContext context,
-            List<Long> queryIds,
             TransferConsumers consumers,
-            BooleanSupplier isAwaited) {
+            CompletableFuture<Waiter> firstWaiter) {
         SiteTable key = new SiteTable(site.siteId, request.table());
         TransferModels models = modelCache.takeModels(key);
         Transfer transfer;
         try {
-            transfer = consumers.awaitRequest(
-                    gateway.fetchColumns(site.siteId, request.withModelId(models.getId()), queryIds));
+            transfer = consumers.awaitRequest(sendRequest(request.withModelId(models.getId()), firstWaiter));
         } catch (CancellationException e) {
             return 0;
         }
@@ -341,7 +338,7 @@ final class ColumnFetcher {
                         ranges,
                         new ColumnTransferDecoder(
                                 database, catalog.getTable(request.table()), request, models, transfer.chunks()),
-                        isAwaited);
+                        firstWaiter);
             }
             TableReplica replica = site.getState().getTable(request.table());
             if (!replica.getHeldDates(replica.getLog().startVersions().keySet()).equals(IntRanges.ALL)) {
@@ -356,9 +353,30 @@ final class ColumnFetcher {
                     rowCount,
                     byteCount,
                     estimatedBytes,
-                    queryIds.size());
+                    getWaiter(firstWaiter).queryIds().size());
         }
         return byteCount;
+    }
+
+    /** A busy site gives a background transfer a tenth of its time, so it is told of a query that starts to wait for one. */
+    private CompletableFuture<Transfer> sendRequest(ColumnRequest request, CompletableFuture<Waiter> firstWaiter) {
+        Waiter sender = getWaiter(firstWaiter);
+        CompletableFuture<Transfer> reply =
+                sender.call(() -> gateway.fetchColumns(site.siteId, request, sender.queryIds()));
+        if (sender.queryIds().isEmpty()) {
+            var _ = firstWaiter.thenAccept(waiter -> {
+                if (!reply.isDone()) {
+                    CompletableFuture<?> prioritized =
+                            waiter.call(() -> gateway.prioritizeColumns(site.siteId, request, waiter.queryIds()));
+                    var _ = reply.whenComplete((_, _) -> prioritized.cancel(false));
+                }
+            });
+        }
+        return reply;
+    }
+
+    private static Waiter getWaiter(CompletableFuture<Waiter> firstWaiter) {
+        return firstWaiter.getNow(new Waiter(List.of()));
     }
 
     /** Returns the number of rows. */
@@ -367,7 +385,7 @@ final class ColumnFetcher {
             ColumnRequest request,
             List<RequestedDates> ranges,
             ColumnTransferDecoder decoder,
-            BooleanSupplier isAwaited) {
+            CompletableFuture<Waiter> firstWaiter) {
         TableSchema table = catalog.getTable(request.table());
         TableReplica replica = state.getTable(request.table());
 
@@ -378,12 +396,13 @@ final class ColumnFetcher {
                         .map(given -> replica.applyChanges(table, given, request.version()))
                         .orElse(null));
                 Segment rows = backgroundGate.call(
-                        isAwaited,
+                        firstWaiter::isDone,
                         () -> TransferDecoding.decodeRows(
                                 memory,
                                 decoder.countNextRows(),
                                 request.getColumns().size(),
-                                () -> workers.call(range.estimatedBytes(), decodeRange)));
+                                () -> getWaiter(firstWaiter)
+                                        .call(() -> workers.call(range.estimatedBytes(), decodeRange))));
                 ColumnSegment segment = new ColumnSegment(range.dates(), request.version(), rows);
                 segment.markRead(clock.getNanos());
                 site.addSegment(state.incarnation(), request.table(), segment);

@@ -261,6 +261,7 @@ public final class HubStore implements AggregateStore, AutoCloseable {
     @Override
     public void setBurstRunning(boolean isRunning) {
         sites.getBackgroundGate().setBurstRunning(isRunning);
+        sites.getBackgroundGate().recordWorkerSample(services.workers().isSaturated());
     }
 
     @Override

@@ -27,7 +27,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -53,13 +52,11 @@ public final class Materializer implements PolicySite {
     private final ColumnEstimator estimator;
     private final DiskBudget diskBudget;
     private final ShardPolicies policies;
+    private final AwaitedColumns awaitedColumns;
     private final SiteStore site;
     private final ColumnFetcher fetcher;
     private final AtomicBoolean hasActivity = new AtomicBoolean();
     private final Queue<ColumnPartition> pendingPartitions = new ConcurrentLinkedQueue<>();
-    /** The size of the columns that queries are waiting for. */
-    private final AtomicLong awaitedBytes = new AtomicLong();
-
     private volatile Map<String, TableSizes> sizesByTable = Map.of();
     private volatile long selectedNanos;
     private volatile OptionalLong failureNanos = OptionalLong.empty();
@@ -74,6 +71,7 @@ public final class Materializer implements PolicySite {
             ColumnFetcher fetcher,
             DiskBudget diskBudget,
             ShardPolicies policies,
+            AwaitedColumns awaitedColumns,
             SiteStore site) {
         this.catalog = catalog;
         this.settings = settings;
@@ -81,6 +79,7 @@ public final class Materializer implements PolicySite {
         this.estimator = estimator;
         this.diskBudget = diskBudget;
         this.policies = policies;
+        this.awaitedColumns = awaitedColumns;
         this.site = site;
         this.fetcher = fetcher;
     }
@@ -122,9 +121,12 @@ public final class Materializer implements PolicySite {
 
         /** Returns false if the columns are to replace an aggregate of the size that the site has announced. */
         public boolean shouldDownload(long byteCount) {
-            return !decide(
-                    byteCount,
-                    partitions -> policies.shouldReplace(site.siteId, byteCount, partitions, countRows(partitions)));
+            return !decide(byteCount, partitions -> {
+                AwaitedColumns.Wait wait = describeWait(partitions);
+                return MaterializationPolicy.isCheaper(byteCount, partitions, wait.rowCount())
+                        || (awaitedColumns.admitsWait(wait)
+                                && policies.shouldReplace(site.siteId, byteCount, partitions, wait.rowCount()));
+            });
         }
 
         /** Records the finished transfer. */
@@ -140,18 +142,14 @@ public final class Materializer implements PolicySite {
         public void materializeColumns(CompletableFuture<?> abandoned) {
             runWithBackoff(() -> {
                 List<ColumnPartition> partitions = findMissingPartitions(columns);
-                long byteCount = ColumnPartition.sumBytes(partitions);
-                awaitedBytes.addAndGet(byteCount);
-                try {
-                    fetcher.fetchPartitions(partitions, context, abandoned, joinedQueryIds);
-                } finally {
-                    awaitedBytes.addAndGet(-byteCount);
-                }
+                awaitedColumns.runTransfer(
+                        describeWait(partitions),
+                        () -> fetcher.fetchPartitions(partitions, context, abandoned, joinedQueryIds));
             });
         }
 
         /**
-         * A busy site gives a background transfer a tenth of its time. So a query waits for one only if its aggregate
+         * A background transfer can have many other dates and columns. So a query waits for one only if its aggregate
          * is larger than the columns.
          */
         private boolean decide(long aggregateBytes, Predicate<List<ColumnPartition>> shouldReplace) {
@@ -180,7 +178,7 @@ public final class Materializer implements PolicySite {
 
     @Override
     public long getPendingBytes() {
-        return ColumnPartition.sumBytes(pendingPartitions) + awaitedBytes.get();
+        return ColumnPartition.sumBytes(pendingPartitions) + awaitedColumns.sumBytes(site.siteId);
     }
 
     @Override
@@ -317,9 +315,9 @@ public final class Materializer implements PolicySite {
                         .toList();
     }
 
-    private long countRows(List<ColumnPartition> partitions) {
+    private AwaitedColumns.Wait describeWait(List<ColumnPartition> partitions) {
         SiteState state = site.getState();
-        return partitions.stream()
+        long rowCount = partitions.stream()
                 .collect(Collectors.toMap(ColumnPartition::table, ColumnPartition::dates, IntRanges::union))
                 .entrySet()
                 .stream()
@@ -327,6 +325,7 @@ public final class Materializer implements PolicySite {
                         .getHistogram(site.siteId, state, entry.getKey())
                         .countRows(entry.getValue()))
                 .sum();
+        return new AwaitedColumns.Wait(site.siteId, partitions, rowCount);
     }
 
     private boolean isSuspended() {

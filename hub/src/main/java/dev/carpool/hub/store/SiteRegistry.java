@@ -28,6 +28,7 @@ public final class SiteRegistry {
     private final ColumnEstimator estimator;
     private final ShardPolicies policies;
     private final BackgroundGate backgroundGate;
+    private final AwaitedColumns awaitedColumns;
     private final Map<Integer, RetainedSite> sites = new ConcurrentHashMap<>();
     private final TransferModelCache<ColumnFetcher.SiteTable> modelCache = new TransferModelCache<>();
     private final HubReplicas replicas;
@@ -41,6 +42,7 @@ public final class SiteRegistry {
         this.replicas = new HubReplicas(sites, services.references());
         this.policies = new ShardPolicies(services.settings(), services.clock(), diskBudget);
         this.backgroundGate = new BackgroundGate(services.clock());
+        this.awaitedColumns = new AwaitedColumns(services.workers().getWorkerCount(), backgroundGate::isSaturated);
         this.estimator = new ColumnEstimator(
                 services.catalog(),
                 services.settings(),
@@ -142,6 +144,7 @@ public final class SiteRegistry {
                 fetcher,
                 diskBudget,
                 policies,
+                awaitedColumns,
                 store);
         policies.addSite(siteId, materializer);
         return new RetainedSite(

@@ -31,6 +31,7 @@ import dev.carpool.storage.segment.ColumnBatches;
 import dev.carpool.storage.transfer.TransferModelCache;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
+import dev.carpool.transport.protocol.ColumnRequest;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.DirectoryStream;
@@ -44,6 +45,8 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -291,6 +294,47 @@ class HubStoreTest {
         assertThat(createMiss().shouldDownload(1_000_000)).isFalse();
         hub.gateway.columnGate.complete(true);
         background.join();
+    }
+
+    @Test
+    @Timeout(60)
+    void queryLendsItsPriorityToABackgroundTransferThatWasSent() throws InterruptedException {
+        startHub(TestingHub.ADAPTIVE);
+        hub.verifyRead(new Slice(TestingDefinitions.TOTAL, SITES, IntRanges.ALL), 1);
+        selectColumns();
+        hub.gateway.columnGate = new CompletableFuture<>();
+        Thread background =
+                Thread.startVirtualThread(hub.store.getSites().getSite(1).materializer()::materializeDueColumns);
+        ColumnRequest request = hub.gateway.sentColumnRequests.take();
+
+        Thread query = Thread.startVirtualThread(() -> createMiss().materializeColumns(new CompletableFuture<>()));
+
+        assertThat(hub.gateway.prioritizedRequests.take()).isEqualTo(Map.entry(request, List.of(2L)));
+        hub.gateway.columnGate.complete(true);
+        query.join();
+        background.join();
+        assertThat(hub.gateway.columnRequests).hasSize(1);
+    }
+
+    @Test
+    void saturatedHubStartsNoCopyThatIsLargerThanTheAggregate() {
+        startHub(TestingHub.ADAPTIVE);
+        hub.verifyRead(new Slice(TestingDefinitions.TOTAL, SITES, IntRanges.ALL), 1);
+        selectColumns();
+        RetainedSite site = hub.store.getSites().getSite(1);
+        long columnBytes = site.materializer().getPendingBytes();
+        long smallerBytes = LongStream.range(1, columnBytes)
+                .filter(byteCount -> !createMiss().shouldDownload(byteCount))
+                .findFirst()
+                .orElseThrow();
+
+        IntStream.range(0, 5)
+                .forEach(_ -> hub.store.getSites().getBackgroundGate().recordWorkerSample(true));
+        hub.store.materializeDueColumns(site);
+
+        assertThat(hub.gateway.columnRequests).isEmpty();
+        assertThat(createMiss().shouldDownload(smallerBytes)).isTrue();
+        assertThat(createMiss().shouldDownload(columnBytes)).isFalse();
     }
 
     @Test

@@ -63,6 +63,7 @@ final class TestingGateway implements SiteGateway, ReferenceStore {
     final Map<Integer, CompletableFuture<Boolean>> transferGates = new ConcurrentHashMap<>();
     final CompletableFuture<Boolean> firstFetch = new CompletableFuture<>();
     final CompletableFuture<CompletableFuture<Transfer>> firstColumnTransfer = new CompletableFuture<>();
+    final BlockingQueue<Map.Entry<ColumnRequest, List<Long>>> prioritizedRequests = new LinkedBlockingQueue<>();
     final List<List<Long>> columnQueryIds = new CopyOnWriteArrayList<>();
     final List<ColumnRequest> columnRequests = new CopyOnWriteArrayList<>();
 
@@ -180,6 +181,12 @@ final class TestingGateway implements SiteGateway, ReferenceStore {
         firstColumnTransfer.complete(result);
         sentColumnRequests.add(request);
         return result;
+    }
+
+    @Override
+    public CompletableFuture<?> prioritizeColumns(int siteId, ColumnRequest request, List<Long> queryIds) {
+        prioritizedRequests.add(Map.entry(request, queryIds));
+        return CompletableFuture.completedFuture(true);
     }
 
     @Override

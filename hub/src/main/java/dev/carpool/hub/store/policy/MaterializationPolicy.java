@@ -107,14 +107,19 @@ public final class MaterializationPolicy {
         this.hasDiskSpace = hasDiskSpace;
     }
 
+    /** Returns whether missing partitions, together with the wait for their rowCount rows, cost at most an aggregate. */
+    public static boolean isCheaper(long aggregateBytes, List<ColumnPartition> partitions, long rowCount) {
+        return (double) ColumnPartition.sumBytes(partitions) + getWaitBytes(rowCount) <= (double) aggregateBytes;
+    }
+
     /** Returns whether missing partitions, of rowCount rows, are to be transferred in place of an aggregate of a known size. */
     public boolean shouldReplace(
             List<? extends PolicySite> sites, long aggregateBytes, List<ColumnPartition> partitions, long rowCount) {
-        long columnBytes = ColumnPartition.sumBytes(partitions);
-        double waitBytes = WAIT_BYTES_PER_ROW * (double) Math.max(0, rowCount - FREE_FOREGROUND_ROWS);
-        if ((double) columnBytes + waitBytes <= (double) aggregateBytes) {
+        if (isCheaper(aggregateBytes, partitions, rowCount)) {
             return true;
         }
+        long columnBytes = ColumnPartition.sumBytes(partitions);
+        double waitBytes = getWaitBytes(rowCount);
         long missedBytes = sum(sites, LinkAccount::missedBytes) + aggregateBytes;
         long copiedBytes = sumCopiedBytes(sites) + columnBytes;
         if (columnBytes <= MAX_FOREGROUND_RATIO * aggregateBytes && missedBytes >= Math.max(copyBytes, copiedBytes)) {
@@ -222,6 +227,10 @@ public final class MaterializationPolicy {
                         Boolean::logicalAnd));
         isConverging.values().removeIf(value -> !value);
         return isConverging.keySet();
+    }
+
+    private static double getWaitBytes(long rowCount) {
+        return WAIT_BYTES_PER_ROW * (double) Math.max(0, rowCount - FREE_FOREGROUND_ROWS);
     }
 
     private static boolean isDemandBroad(List<? extends PolicySite> sites) {
