@@ -190,6 +190,20 @@ public final class Planner {
         return search.getMissingBytes(fragment);
     }
 
+    /** Divides the sites that lack some of a fragment's columns into slices whose sites lack the same dates. */
+    List<Slice> findMissingParts(Slice fragment, ClusterView view) {
+        applyView(view);
+        return heldColumns.findMissingParts(fragment);
+    }
+
+    /** Returns the number of a fragment's sites that have rows in its table. */
+    int countNonEmptySites(Slice fragment) {
+        return costModel
+                .getProfile(fragment.definition().source())
+                .getVolume(fragment.sites())
+                .nonEmptySiteCount();
+    }
+
     /** Calibrates the cost model with the bytes that a shared aggregate transferred. */
     public void observeTransfer(SharedAggregate sharedAggregate, long actualBytes) {
         search.completeTransfer(sharedAggregate.slice());

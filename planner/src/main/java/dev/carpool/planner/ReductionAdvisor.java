@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  * query. It runs on the planner's thread.
  */
 public final class ReductionAdvisor {
-    /** The requests and replies of a further round, for each site. */
+    /** The requests and replies of a further round, for each site. It also prices a hub's second read of a site that it holds. */
     static final double ROUND_BYTES = 400;
 
     /** A reported group of a top N, and a key's share of the second round's request and reply. */
@@ -61,16 +61,23 @@ public final class ReductionAdvisor {
     /**
      * A reduction to run.
      *
+     * @param rankedSites the argument of {@link Reduction#createKeyQuery}
      * @param maxListSize the most keys that are worth sending to the sites one by one
      * @param estimatedBytes the bytes on site links for both rounds
      * @param unreducedBytes the bytes of the same fragments without the reduction
      */
-    public record Choice(Reduction reduction, Shape shape, int maxListSize, long estimatedBytes, long unreducedBytes) {}
+    public record Choice(
+            Reduction reduction,
+            Shape shape,
+            IntRanges rankedSites,
+            int maxListSize,
+            long estimatedBytes,
+            long unreducedBytes) {}
 
     /** The reductions that are expected to succeed or fail alike. */
     public record Shape(Reduction.Basis basis, Source source, Expression key, boolean isOneSite) {}
 
-    /** A reduction must save {@code minSavedBytes} for each site. If that is negative, every reduction is chosen. */
+    /** A reduction must save {@code minSavedBytes} for each site whose columns the hubs lack. If that is negative, every reduction is chosen. */
     public ReductionAdvisor(Planner planner, long minSavedBytes) {
         this.planner = planner;
 
@@ -137,50 +144,88 @@ public final class ReductionAdvisor {
         double siteCount = (double) target.sites().getSize();
         Shape shape = new Shape(reduction.basis(), target.definition().source(), reduction.key(), siteCount == 1);
         if (minSavedBytes < 0) {
-            return Optional.of(new Choice(reduction, shape, KeySet.MAX_SIZE, 0, 0));
+            return Optional.of(
+                    new Choice(reduction, shape, findRankedSites(reduction, targets, view), KeySet.MAX_SIZE, 0, 0));
         }
         double ownBytes = sumBytes(targets, slice -> planner.getUnsharedBytes(slice, view));
         if (ownBytes / siteCount < minSavedBytes
                 || failureBalances.getOrDefault(shape, 0) >= MAX_FAILURES_PER_SUCCESS) {
             return Optional.empty();
         }
-        double missingBytes = Math.min(ownBytes, sumBytes(targets, slice -> planner.getMissingBytes(slice, view)));
+        List<Slice> missingParts = findMissingParts(targets, view);
+        double missingBytes = Math.min(ownBytes, sumBytes(missingParts, slice -> planner.getMissingBytes(slice, view)));
+        int missingSiteCount = planner.countNonEmptySites(withSites(target, getSites(missingParts)));
+        IntRanges rankedSites = findRankedSites(reduction, targets, view);
         double reducedBytes = siteCount * ROUND_BYTES;
         boolean savesMerge = false;
         switch (reduction.basis()) {
             case Reduction.TopN topN ->
-                reducedBytes +=
-                        siteCount * (topN.siteRowCount() * REPORTED_GROUP_BYTES + topN.rowCount() * LISTED_KEY_BYTES);
+                reducedBytes += REPORTED_GROUP_BYTES
+                                * topN.siteRowCount()
+                                * planner.countNonEmptySites(withSites(target, rankedSites))
+                        + LISTED_KEY_BYTES * topN.rowCount() * missingSiteCount;
             case Reduction.SemiJoin semiJoin -> {
                 List<Slice> sources = reduction.keyQuery().fragments().stream()
                         .map(fragment -> toSlice(fragment, query, slices))
                         .toList();
                 double selectivity = estimateSelectivity(semiJoin, sources, target, view);
-                reducedBytes +=
-                        sumBytes(sources, slice -> planner.getMissingBytes(slice, view)) + selectivity * missingBytes;
+                reducedBytes += sumBytes(findMissingParts(sources, view), slice -> planner.getMissingBytes(slice, view))
+                        + selectivity * missingBytes;
                 double mergedBytes =
                         sumBytes(sources, slice -> planner.getUnsharedBytes(slice, view)) + selectivity * ownBytes;
                 savesMerge = ownBytes >= LARGE_MERGE_BYTES && ownBytes >= 2 * mergedBytes;
             }
         }
         boolean savesBytes = missingBytes >= (reduction.isDateColumn() ? MIN_DATE_GAIN : MIN_GAIN) * reducedBytes
-                && (missingBytes - reducedBytes) / siteCount >= minSavedBytes;
+                && missingBytes - reducedBytes >= (double) minSavedBytes * missingSiteCount;
         int maxListSize = (int) Math.min(KeySet.MAX_SIZE, ownBytes / siteCount / 2 / LISTED_KEY_BYTES);
         boolean isTooSlow = savesBytes
                 && reduction.basis() instanceof Reduction.TopN
                 && !ranksPartialSums(reduction)
                 && targets.stream()
-                                .mapToDouble(slice -> estimateMaxRowCount(slice, view))
+                                .mapToDouble(slice -> estimateMaxRowCount(withSites(slice, rankedSites), view))
                                 .sum()
                         > MAX_RANKED_ROW_COUNT;
         return (savesBytes && !isTooSlow) || savesMerge
-                ? Optional.of(
-                        new Choice(reduction, shape, maxListSize, Math.round(reducedBytes), Math.round(missingBytes)))
+                ? Optional.of(new Choice(
+                        reduction, shape, rankedSites, maxListSize, Math.round(reducedBytes), Math.round(missingBytes)))
                 : Optional.empty();
+    }
+
+    /** One site's missing columns must not count as missing at the other sites, as they do for a shared aggregate. */
+    private List<Slice> findMissingParts(List<Slice> slices, ClusterView view) {
+        return slices.stream()
+                .flatMap(slice -> planner.findMissingParts(slice, view).stream())
+                .toList();
+    }
+
+    /** Returns the sites for which the hubs cannot compute a top N's scores, or {@link IntRanges#ALL} if that is all of them. */
+    private IntRanges findRankedSites(Reduction reduction, List<Slice> targets, ClusterView view) {
+        if (reduction.basis() instanceof Reduction.SemiJoin) {
+            return IntRanges.ALL;
+        }
+        IntRanges sites = getSites(targets);
+        IntRanges dates = IntRanges.unionAll(targets.stream().map(Slice::dates).toList());
+        IntRanges rankedSites = getSites(findMissingParts(
+                reduction.keyQuery().fragments().stream()
+                        .filter(Reduction::isRanking)
+                        .map(fragment -> new Slice(fragment.definition(), sites, dates))
+                        .toList(),
+                view));
+        return rankedSites.equals(sites) ? IntRanges.ALL : rankedSites;
+    }
+
+    private static IntRanges getSites(List<Slice> slices) {
+        return IntRanges.unionAll(slices.stream().map(Slice::sites).toList());
+    }
+
+    private static Slice withSites(Slice slice, IntRanges sites) {
+        return new Slice(slice.definition(), slice.sites().intersect(sites), slice.dates());
     }
 
     private static boolean ranksPartialSums(Reduction reduction) {
         return reduction.keyQuery().fragments().stream()
+                .filter(Reduction::isRanking)
                 .allMatch(fragment -> fragment.definition().source() instanceof Source.Derived derived
                         && derived.datedInput() != null
                         && !derived.datedInput().summedColumns().isEmpty());
@@ -206,8 +251,7 @@ public final class ReductionAdvisor {
                         slices.get(index).dates());
             }
         }
-        IntRanges sites = slices.stream().map(Slice::sites).reduce(IntRanges.EMPTY, IntRanges::union);
-        return new Slice(fragment.definition(), sites, fragment.dates());
+        return new Slice(fragment.definition(), getSites(slices), fragment.dates());
     }
 
     /** Returns the share of its table's key values that the filters of the first source keep, beyond those of target. */

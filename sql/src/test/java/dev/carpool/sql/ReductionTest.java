@@ -2,6 +2,7 @@ package dev.carpool.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.query.CompiledQuery;
@@ -182,6 +183,14 @@ class ReductionTest {
                             random.nextInt(3));
             List<Reduction> reductions = databases.assertSameRows(sql).reductions();
             assertThat(reductions).as(sql).hasSize(1);
+            assertThat(reductions.getFirst().keyQuery().fragments())
+                    .filteredOn(Reduction::isRanking)
+                    .hasSize(1);
+            assertThat(databases
+                            .findKeys(reductions.getFirst(), IntRanges.EMPTY)
+                            .isComplete())
+                    .as(sql)
+                    .isTrue();
             KeySet found = databases.findKeys(reductions.getFirst());
             boundedCount += found.isComplete() && found.getValueCount() < 60 ? 1 : 0;
         }

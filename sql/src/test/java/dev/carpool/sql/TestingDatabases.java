@@ -190,11 +190,16 @@ public final class TestingDatabases implements AutoCloseable {
     private void assertSameReducedRows(String sql, CompiledQuery query, List<String> expected) {
         CompiledQuery combined = query;
         for (Reduction reduction : query.reductions()) {
-            KeySet keys = findKeys(reduction);
+            List<KeySet> keySets = Stream.of(IntRanges.ALL, IntRanges.of(2), IntRanges.of(1, 3), IntRanges.EMPTY)
+                    .limit(reduction.basis() instanceof Reduction.TopN ? Long.MAX_VALUE : 1)
+                    .map(rankedSites -> findKeys(reduction, rankedSites))
+                    .toList();
             // Some key sets are applied as lists, and some as ranges.
             int maxListSize = sql.length() % 2 * KeySet.MAX_SIZE;
-            combined = reduction.restrictQuery(combined, keys, maxListSize);
-            for (CompiledQuery reduced : Stream.of(reduction.restrictQuery(query, keys, maxListSize), combined)
+            combined = reduction.restrictQuery(combined, keySets.getFirst(), maxListSize);
+            for (CompiledQuery reduced : Stream.concat(
+                            keySets.stream().map(keys -> reduction.restrictQuery(query, keys, maxListSize)),
+                            Stream.of(combined))
                     .distinct()
                     .toList()) {
                 assertThat(sortUnlessOrdered(sql, execute(reduced)))
@@ -267,7 +272,11 @@ public final class TestingDatabases implements AutoCloseable {
     }
 
     public KeySet findKeys(Reduction reduction) {
-        return KeySet.parse(executeQuery(applyDays(reduction.keyQuery())), reduction.hasRanges());
+        return findKeys(reduction, IntRanges.ALL);
+    }
+
+    public KeySet findKeys(Reduction reduction, IntRanges rankedSites) {
+        return KeySet.parse(executeQuery(applyDays(reduction.createKeyQuery(rankedSites))), reduction.hasRanges());
     }
 
     /** Returns rows in a comparable order: unchanged if the last clause of sql orders them, and else sorted. */

@@ -67,8 +67,8 @@ final class QueryStages {
             notes.add(ExplainText.formatKeyQuery(choice));
             replaceQuery(removeReductions(getCurrent().query()));
         } else {
-            stages.addFirst(
-                    new Stage(new Stage.FindKeys(choice), choice.reduction().keyQuery(), false));
+            stages.addFirst(new Stage(
+                    new Stage.FindKeys(choice), choice.reduction().createKeyQuery(choice.rankedSites()), false));
             addDayQuery();
         }
     }

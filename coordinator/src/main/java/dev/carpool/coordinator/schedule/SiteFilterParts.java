@@ -41,6 +41,9 @@ record SiteFilterParts(IntRanges listedSites, List<FragmentFilter> filters) {
 
     private static Optional<IntRanges> findListedSites(Expression conjunct) {
         List<Expression> operands = conjunct.getChildren();
+        if (conjunct.isCall("not")) {
+            return findListedSites(operands.getFirst()).map(IntRanges.ALL::subtract);
+        }
         if (!(conjunct.isCall("=") || conjunct.isCall("in"))
                 || !operands.getFirst().equals(AggregateRows.SITE)) {
             return Optional.empty();

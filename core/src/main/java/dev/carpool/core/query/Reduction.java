@@ -1,8 +1,11 @@
 package dev.carpool.core.query;
 
+import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Fragment;
+import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.expression.Conditions;
 import dev.carpool.core.expression.Expression;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,7 +20,7 @@ import java.util.stream.Stream;
  * @param fragmentIndexes the fragments to restrict; they have the same source table
  * @param key an expression over that table
  * @param isDateColumn whether key is the date column of that table
- * @param keyQuery returns the rows that {@link KeySet#parse} reads
+ * @param keyQuery the fragments and the residual from which {@link #createKeyQuery} makes the query to run
  */
 public record Reduction(
         Basis basis, List<Integer> fragmentIndexes, Expression key, boolean isDateColumn, CompiledQuery keyQuery) {
@@ -43,6 +46,41 @@ public record Reduction(
     /** Returns whether the key query reports ranges of integers: the key's values, or days since 1970-01-01. */
     public boolean hasRanges() {
         return isDateColumn || key.type().isInteger();
+    }
+
+    /**
+     * Returns the query whose rows {@link KeySet#parse} reads. That of a top N reads each site in one of two ways: a derived
+     * source ranks the site's groups, which saves bytes, and plain fragments sum all of them, which saves a hub's CPU time.
+     *
+     * @param rankedSites the sites that a top N ranks, or {@link IntRanges#ALL}
+     */
+    public CompiledQuery createKeyQuery(IntRanges rankedSites) {
+        if (basis instanceof SemiJoin) {
+            return keyQuery;
+        }
+        if (rankedSites.isEmpty() || rankedSites.equals(IntRanges.ALL)) {
+            // Only the plain fragments have timestamp bounds.
+            return keyQuery.withoutTimestampBounds(_ -> !rankedSites.isEmpty())
+                    .mapAllFragments(fragment -> isRanking(fragment) == rankedSites.isEmpty()
+                            ? fragment.withDates(IntRanges.EMPTY)
+                            : fragment);
+        }
+        Expression isRanked = Conditions.createIn(
+                AggregateRows.SITE,
+                rankedSites.stream()
+                        .mapToObj(siteId -> new Expression.Literal(Integer.toString(siteId), AggregateRows.SITE.type()))
+                        .toList());
+        Expression isSummed = Conditions.createCall("not", "(NOT {0})", List.of(isRanked));
+        return keyQuery.mapAllFragments(fragment -> new Fragment(
+                fragment.definition(),
+                append(fragment.siteFilter(), Optional.of(isRanking(fragment) ? isRanked : isSummed)),
+                fragment.dates(),
+                fragment.dateFilter()));
+    }
+
+    /** Returns whether a fragment of a top N's key query has each site's best groups. */
+    public static boolean isRanking(Fragment fragment) {
+        return fragment.definition().source() instanceof Source.Derived;
     }
 
     /**

@@ -2,6 +2,7 @@ package dev.carpool.sql.decompose;
 
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Column;
@@ -33,11 +34,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Finds the reduction of a query that returns the first groups by a sum. Each site reports its best groups and its
  * worst one. These bound the total of every group, including the groups that no site reports, whatever the signs.
+ * The sites whose columns the hubs hold are summed instead, and count as one site that reports all of its groups.
  */
 final class TopNFinder {
     /** A site reports this many groups for each requested row, and some more. journal/top-n.md has the sweep. */
@@ -159,10 +160,13 @@ final class TopNFinder {
         long rowCount = sort.limit() + sort.offset();
         Reduction.TopN basis =
                 new Reduction.TopN(rowCount, SITE_ROWS_PER_ROW * rowCount + EXTRA_SITE_ROW_COUNT, order.isDescending());
-        FragmentBuilder builder = new FragmentBuilder(catalog, allocator);
+        Decomposer keyDecomposer = new Decomposer(catalog, allocator);
         RelationWriter writer = new RelationWriter(catalog);
-        String aggregateRowsSql =
-                toAggregateRowsSql(grouping, basis.siteRowCount(), order.isNullsFirst(), builder, writer);
+        String aggregateRowsSql = toAggregateRowsSql(
+                rankGroups(grouping, basis.siteRowCount(), order.isNullsFirst(), keyDecomposer),
+                sumGroups(grouping, keyDecomposer),
+                grouping.siteValues().size(),
+                writer);
         String rowsSql = toCandidatesSql(
                 aggregateRowsSql,
                 rowCount,
@@ -173,7 +177,7 @@ final class TopNFinder {
                 fragmentIndexes,
                 key.toFragmentKey(decomposer),
                 false,
-                KeyQueries.createQuery(builder.getFragments(), rowsSql, writer)));
+                KeyQueries.createQuery(keyDecomposer.getFragments(), rowsSql, writer)));
     }
 
     /**
@@ -199,7 +203,8 @@ final class TopNFinder {
             "$groups" AS (
               SELECT c.k, sum(c.score - s.high) + min(t.high) AS high, sum(c.score - s.low) + min(t.low) AS low,
                 bool_and(c.is_null) AS may_be_null
-              FROM "$cells" c JOIN "$sites" s ON s.site = c.site JOIN "$totals" t ON t.site_group = c.site_group
+              FROM "$cells" c JOIN "$sites" s ON s.site = c.site AND s.site_group = c.site_group
+                JOIN "$totals" t ON t.site_group = c.site_group
               GROUP BY c.site_group, c.k),
             "$cutoff" AS (SELECT low FROM "$groups" WHERE NOT may_be_null ORDER BY low DESC LIMIT 1 OFFSET %2$d)
             (%4$s) UNION ALL SELECT NULL, NULL, NULL
@@ -207,23 +212,44 @@ final class TopNFinder {
               OR EXISTS (FROM "$cells" WHERE %3$b AND is_null AND is_last)""".formatted(aggregateRowsSql, rowCount - 1, isNullsFirst, KeyQueries.toSetSql(keysSql, hasRanges));
     }
 
-    /** Builds the fragment of each site's best groups and its worst one, and returns a SELECT of its aggregate rows. */
-    private String toAggregateRowsSql(
-            Grouping grouping,
-            long siteRowCount,
-            boolean isNullsFirst,
-            FragmentBuilder builder,
-            RelationWriter writer) {
+    /** Unites two relations of the site, its values of the other group keys, and the further columns of an aggregate row. */
+    private String toAggregateRowsSql(Relation ranked, Relation summed, int siteValueCount, RelationWriter writer) {
+        List<Column> columns = ranked.getOutput().stream()
+                .map(column -> allocator.createColumn(column.type()))
+                .toList();
+        Expression siteGroup = Partials.createCall(
+                IntStream.range(0, siteValueCount)
+                        .mapToObj(index -> (index == 0 ? "ORDER BY {" : ", {") + index + "}")
+                        .collect(Collectors.joining("", "dense_rank() OVER (", ")")),
+                SqlType.BIGINT,
+                columns.subList(1, 1 + siteValueCount).toArray(Expression[]::new));
+        return writer.toQuerySql(
+                Relations.createUnionAll(List.of(ranked, summed), columns, allocator),
+                Predicates.concat(
+                        List.of(columns.getFirst(), siteGroup), columns.subList(1 + siteValueCount, columns.size())),
+                List.of());
+    }
+
+    /** Returns the aggregate rows of all groups, summed over the sites under the id of the reference site. */
+    private Relation sumGroups(Grouping grouping, Decomposer keyDecomposer) {
+        List<Assignment> keys = toAssignments(
+                Predicates.concat(grouping.siteValues(), List.of(grouping.key().value())));
+        List<Expression> values = new ArrayList<>();
+        values.add(new Literal(Integer.toString(SiteLink.REFERENCE_SITE_ID), SqlType.INTEGER));
+        keys.forEach(key -> values.add(key.output()));
+        values.addAll(List.of(createScore(grouping.terms()), isScoreNull(grouping.terms()), ExpressionFactory.FALSE));
+        return new Project(
+                new AggregateDecomposer(keyDecomposer).decompose(createGroups(grouping, keys)), toAssignments(values));
+    }
+
+    /** Returns the aggregate rows of each site's best groups and of its worst one. */
+    private Relation rankGroups(Grouping grouping, long siteRowCount, boolean isNullsFirst, Decomposer keyDecomposer) {
         SiteRows rows = grouping.rows();
         Column key = allocator.createColumn(grouping.key().value().type());
-        Relation groups = Relations.createAggregate(
-                Relations.createFilter(rows.base(), rows.conjuncts()),
-                List.of(new Assignment(key, grouping.key().value())),
-                grouping.terms().stream().map(Term::call).distinct().toList());
+        Relation groups = createGroups(
+                grouping, List.of(new Assignment(key, grouping.key().value())));
         Expression score = createScore(grouping.terms());
-        Expression isNull = ExpressionFactory.or(grouping.terms().stream()
-                .map(term -> ExpressionFactory.isNull(term.call().output()))
-                .toList());
+        Expression isNull = isScoreNull(grouping.terms());
         // The key breaks ties, so that the aggregate rows are a function of the snapshot.
         WindowCall rank = new WindowCall(
                 allocator.createColumn(SqlType.BIGINT),
@@ -236,30 +262,40 @@ final class TopNFinder {
                 new Window(groups, List.of(rank, reverseRank)),
                 Partials.createCall(
                         "({0} <= {1} OR {2} = 1)", SqlType.BOOLEAN, rank.output(), limit, reverseRank.output()));
-        List<Assignment> values = Stream.of(key, score, isNull, ExpressionFactory.compare("=", rank.output(), limit))
-                .map(value -> new Assignment(allocator.createColumn(value.type()), value))
-                .toList();
+        List<Assignment> values =
+                toAssignments(List.of(key, score, isNull, ExpressionFactory.compare("=", rank.output(), limit)));
         // The limit removes no row, but gives the planner the size.
         Relation source = new Project(new Sort(reported, List.of(), siteRowCount + 1, 0), values);
 
         Column site = allocator.createColumn(SqlType.INTEGER);
         Set<Column> siteColumns = Set.copyOf(Predicates.concat(rows.siteColumns(), List.of(site)));
-        PartialRows aggregateRows = builder.build(
-                new SiteRows(source, siteColumns, List.of()),
-                PartialRequest.ofKeys(Predicates.concat(
-                        Predicates.concat(List.of(site), grouping.siteValues()), source.getOutput())));
-        Expression siteGroup = Partials.createCall(
-                IntStream.range(0, grouping.siteValues().size())
-                        .mapToObj(index -> (index == 0 ? "ORDER BY {" : ", {") + index + "}")
-                        .collect(Collectors.joining("", "dense_rank() OVER (", ")")),
-                SqlType.BIGINT,
-                grouping.siteValues().stream().map(aggregateRows::getKey).toArray(Expression[]::new));
-        return writer.toQuerySql(
+        List<Expression> keys =
+                Predicates.concat(Predicates.concat(List.of(site), grouping.siteValues()), source.getOutput());
+        PartialRows aggregateRows = keyDecomposer
+                .getFragmentBuilder()
+                .build(new SiteRows(source, siteColumns, List.of()), PartialRequest.ofKeys(keys));
+        return new Project(
                 aggregateRows.relation(),
-                Predicates.concat(
-                        List.of(aggregateRows.getKey(site), siteGroup),
-                        source.getOutput().stream().map(aggregateRows::getKey).toList()),
-                List.of());
+                toAssignments(keys.stream().map(aggregateRows::getKey).toList()));
+    }
+
+    private List<Assignment> toAssignments(List<Expression> values) {
+        return values.stream()
+                .map(value -> new Assignment(allocator.createColumn(value.type()), value))
+                .toList();
+    }
+
+    private static Aggregate createGroups(Grouping grouping, List<Assignment> keys) {
+        return Relations.createAggregate(
+                Relations.createFilter(grouping.rows().base(), grouping.rows().conjuncts()),
+                keys,
+                grouping.terms().stream().map(Term::call).distinct().toList());
+    }
+
+    private static Expression isScoreNull(List<Term> terms) {
+        return ExpressionFactory.or(terms.stream()
+                .map(term -> ExpressionFactory.isNull(term.call().output()))
+                .toList());
     }
 
     /** Returns a site's share of the score, with NULL read as 0. The best group has the greatest score. */
