@@ -132,6 +132,7 @@ final class ColumnarEvaluation {
                 sizes.maxSharedBytes(),
                 tasks::throwIfStopped,
                 (block, _) -> {
+                    tasks.addPartialRows(block.getRowCount());
                     if (block.getRowCount() > 0) {
                         chunks.add(encoder.apply(block.toBatch()));
                     }
@@ -188,6 +189,7 @@ final class ColumnarEvaluation {
                 sizes.maxSharedBytes(),
                 tasks::throwIfStopped,
                 (block, isSigned) -> {
+                    tasks.addPartialRows(block.getRowCount());
                     reserveBytes(block.getByteCount(), reservation);
                     (isSigned ? result.signedAggregateRows : result.aggregateRows).add(block);
                 });

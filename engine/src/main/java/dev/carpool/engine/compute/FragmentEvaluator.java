@@ -212,19 +212,7 @@ public final class FragmentEvaluator implements AutoCloseable {
         } catch (UnsupportedAggregationException e) {
             LOG.debug("A fragment runs in DuckDB: {}", e.getMessage());
             tasks.restart();
-            // What only DuckDB can compute from rows, the engine can often compute from a site's aggregate rows.
-            chunks = (request.rows().isEmpty() || request.aggregateRows().isEmpty())
-                    ? evaluateInSql(request, request.rows(), request.aggregateRows(), tasks)
-                    : AggregateRowMerge.concatenateLists(
-                            evaluateInSql(request, request.rows(), List.of(), tasks),
-                            evaluateRows(
-                                    new Request(
-                                            request.fragment(),
-                                            List.of(),
-                                            request.sharedAggregate(),
-                                            request.aggregateRows(),
-                                            request.references()),
-                                    tasks));
+            chunks = evaluateUnsupported(request, e.isOverflow(), tasks);
         }
         if (LOG.isDebugEnabled()) {
             LOG.debug(
@@ -234,6 +222,36 @@ public final class FragmentEvaluator implements AutoCloseable {
                     Json.toText(request.fragment()));
         }
         return chunks;
+    }
+
+    private List<byte[]> evaluateUnsupported(Request request, boolean isOverflow, RequestTasks tasks) {
+        if (request.rows().isEmpty()) {
+            return evaluateInSql(request, List.of(), request.aggregateRows(), tasks);
+        }
+        List<byte[]> chunks = new PreaggregatedEvaluation(
+                        database,
+                        new ComputeContext(catalog, aggregator, caches, request.references()),
+                        request,
+                        tasks,
+                        memoryGuard,
+                        this::evaluateInJava)
+                .findChunks(isOverflow);
+        if (chunks == null) {
+            chunks = evaluateInSql(request, request.rows(), List.of(), tasks);
+        }
+        // What only DuckDB can compute from rows, the engine can often compute from a site's aggregate rows.
+        return request.aggregateRows().isEmpty()
+                ? chunks
+                : AggregateRowMerge.concatenateLists(
+                        chunks,
+                        evaluateRows(
+                                new Request(
+                                        request.fragment(),
+                                        List.of(),
+                                        request.sharedAggregate(),
+                                        request.aggregateRows(),
+                                        request.references()),
+                                tasks));
     }
 
     /**

@@ -3,6 +3,7 @@ package dev.carpool.engine.compute;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.storage.CancellationScope;
+import dev.carpool.storage.columnar.UnsupportedAggregationException;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.Compression;
@@ -24,14 +25,42 @@ public final class RequestTasks {
     private final WorkerPool workers;
     private final BooleanSupplier isCancelled;
     private final long maxResultMib;
+    private final long maxPartialRowCount;
     private final AtomicLong workerNanos = new AtomicLong();
+    private final AtomicLong partialRowCount = new AtomicLong();
     private final AtomicLong resultBytes = new AtomicLong();
     private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
 
     RequestTasks(WorkerPool workers, BooleanSupplier isCancelled, long maxResultMib) {
+        this(workers, isCancelled, maxResultMib, Long.MAX_VALUE);
+    }
+
+    private RequestTasks(WorkerPool workers, BooleanSupplier isCancelled, long maxResultMib, long maxPartialRowCount) {
+        this.maxPartialRowCount = maxPartialRowCount;
         this.workers = workers;
         this.isCancelled = isCancelled;
         this.maxResultMib = maxResultMib;
+    }
+
+    /**
+     * Computes an intermediate result, whose chunks do not count towards the limit of the request's. Throws {@link
+     * UnsupportedAggregationException} once its scans have yielded more than maxPartialRowCount aggregate rows.
+     */
+    List<byte[]> computeIntermediate(long maxPartialRowCount, Function<RequestTasks, List<byte[]>> evaluation) {
+        RequestTasks tasks = new RequestTasks(workers, isCancelled, Integer.MAX_VALUE, maxPartialRowCount);
+        try {
+            return evaluation.apply(tasks);
+        } finally {
+            workerNanos.addAndGet(tasks.getWorkerNanos());
+        }
+    }
+
+    /** Counts aggregate rows that a scan has yielded. */
+    void addPartialRows(int rowCount) {
+        if (partialRowCount.addAndGet(rowCount) > maxPartialRowCount) {
+            throw new UnsupportedAggregationException(
+                    "An intermediate result exceeds maxPartialRowCount=" + maxPartialRowCount);
+        }
     }
 
     /**

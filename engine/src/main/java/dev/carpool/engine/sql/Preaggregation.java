@@ -15,6 +15,7 @@ import dev.carpool.engine.scan.ComputeContext;
 import dev.carpool.engine.scan.FragmentScan;
 import dev.carpool.engine.scan.PartialAggregateRows;
 import dev.carpool.engine.scan.ScanSource;
+import dev.carpool.engine.scan.Shape;
 import dev.carpool.engine.scan.SiteBlocks;
 import dev.carpool.storage.columnar.Aggregation;
 import dev.carpool.storage.columnar.UnsupportedAggregationException;
@@ -25,7 +26,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shrinks the input of a fragment that only DuckDB can finish. The columnar engine groups a site's rows by the operands of
+ * Shrinks the input of a fragment that only DuckDB can finish. The columnar engine groups the rows by the operands of
  * what it cannot evaluate, so DuckDB reads an aggregate row for each product, say, instead of every sale.
  */
 public final class Preaggregation {
@@ -58,6 +59,12 @@ public final class Preaggregation {
         return sharedAggregate;
     }
 
+    /** Returns whether the engine can evaluate all expressions of the fragment itself. */
+    public boolean isFragmentSupported() {
+        return isSupported(table, fragment.keys(), fragment.measures())
+                && isSupported(table, fragment.predicate(), List.of());
+    }
+
     public static @Nullable Preaggregation find(ComputeContext context, AggregateDefinition fragment) {
         if (!(fragment.source() instanceof Source.Table source)) {
             return null;
@@ -78,8 +85,14 @@ public final class Preaggregation {
                 .filter(measure -> !measures.contains(measure))
                 .flatMap(Measure::streamExpressions)
                 .forEach(remaining::add);
-        AggregateDefinition sharedAggregate =
-                new AggregateDefinition(source, conjuncts, findKeys(table, remaining), measures);
+        List<Expression> keys = new ArrayList<>(findKeys(table, remaining));
+        if (!table.looksUpOnlyReferences(fragment)) {
+            // Such a fragment is computed for one site at a time.
+            keys.removeIf(key -> Shape.isConstant(key, null));
+        } else if (fragment.measures().stream().anyMatch(Shape::isDistinct)) {
+            keys.add(AggregateRows.SITE);
+        }
+        AggregateDefinition sharedAggregate = new AggregateDefinition(source, conjuncts, keys, measures);
         // The site's own tables are at hand, so an aggregate row can look them up like reference tables.
         Catalog lookupCatalog = Catalog.of(fragment.getReadColumns().keySet().stream()
                 .map(name -> new TableSchema(name, List.of(), List.of(), null))
@@ -140,12 +153,11 @@ public final class Preaggregation {
                 ? operands
                 : expressions.stream()
                         .<Expression>flatMap(Expressions::streamColumns)
-                        .filter(column -> !column.equals(AggregateRows.SITE))
                         .toList();
     }
 
     private static Stream<Expression> streamOperands(ScanSource.StoredRows table, Expression expression) {
-        if (Expressions.streamColumns(expression).allMatch(AggregateRows.SITE::equals)) {
+        if (Expressions.streamColumns(expression).findAny().isEmpty()) {
             return Stream.empty();
         }
         return isSupported(table, List.of(expression), List.of())

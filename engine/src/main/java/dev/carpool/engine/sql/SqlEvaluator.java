@@ -21,6 +21,7 @@ import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.ChunkScan.LazyBatch;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.columnar.SplitSums;
 import dev.carpool.storage.columnar.UnsupportedAggregationException;
 import dev.carpool.storage.segment.PatchedRows;
 import dev.carpool.storage.segment.Segment;
@@ -164,6 +165,31 @@ public final class SqlEvaluator {
         }
     }
 
+    /**
+     * Rolls up rows of a preaggregation, from any sites.
+     *
+     * @param hasSplitSums whether the chunks have the columns of {@link SplitSums#splitSums}
+     */
+    public void rollUpChunks(
+            Preaggregation preaggregation, boolean hasSplitSums, List<byte[]> chunks, Consumer<ColumnBatch> output) {
+        AggregateDefinition definition = preaggregation.sharedAggregate;
+        try (ChunkScan scan = ChunkScan.open(
+                AggregateRows.getColumns(hasSplitSums ? SplitSums.splitSums(definition) : definition), chunks)) {
+            String inputSql =
+                    hasSplitSums ? SplitSums.toCombiningSql(definition, scan.getRelationSql()) : scan.getRelationSql();
+            int siteIndex = definition.keys().indexOf(AggregateRows.SITE);
+            if (siteIndex >= 0) {
+                inputSql = "(SELECT *, %s AS %s FROM %s)"
+                        .formatted(
+                                AggregateRows.getKeyColumn(definition, siteIndex)
+                                        .name(),
+                                quoteIdentifier(AggregateRows.SITE.name()),
+                                inputSql);
+            }
+            exportAggregateRows(preaggregation.rollup, inputSql, Map.of(), output);
+        }
+    }
+
     /** Rolls up one site's rows of a shared aggregate. */
     public void computeAggregateRows(
             AggregateDefinition sharedAggregate, Rollup rollup, AggregateRowInput input, Consumer<ColumnBatch> output) {
@@ -243,7 +269,6 @@ public final class SqlEvaluator {
 
     private void exportAggregateRows(
             Rollup rollup, String inputSql, Map<String, String> siteTables, Consumer<ColumnBatch> output) {
-        ComputeMetrics.SQL_SCANS.increment();
         AggregateDefinition target = rollup.target();
         StringBuilder sql = new StringBuilder("FROM (%s) WHERE row_count <> 0"
                 .formatted(rollup.toSql(inputSql, context.catalog(), table -> getTableSql(siteTables, table))));
@@ -269,6 +294,9 @@ public final class SqlEvaluator {
         }
 
         String open(Column siteColumn, long siteId, List<Column> columns, List<LazyBatch> batches) {
+            if (scans.isEmpty()) {
+                ComputeMetrics.SQL_SCANS.increment();
+            }
             scans.add(ChunkScan.openBatches(
                     Stream.concat(Stream.of(siteColumn), columns.stream()).toList(),
                     batches.stream()

@@ -143,7 +143,8 @@ class FragmentEvaluatorTest {
                 sites.catalog, new ColumnAggregator(sites.database, sites.catalog, caches, 16 << 20), caches, null);
 
         assertThat(Preaggregation.find(context, fragment).getSharedAggregate().keys())
-                .hasSize(2);
+                .extracting(key -> ((Column) key).name())
+                .containsExactly("$site", "quantity", "receipt");
         reads.assertMatchesSql(new Read(sql, fragment, IntRanges.of(1), IntRanges.ALL), sites.advance());
     }
 

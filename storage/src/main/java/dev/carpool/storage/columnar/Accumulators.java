@@ -37,6 +37,9 @@ final class Accumulators {
     private long[] values = {};
     private int usedGroupCount;
 
+    /** Whether sumBounds add up the values themselves, since the bounds of the blocks would have exceeded 64 bits. */
+    private boolean measuresSums;
+
     /** {@code isClustered} tells whether the equal values of a column are adjacent among the rows of each group. */
     Accumulators(List<Term> terms, Predicate<String> isClustered) {
         this.terms = terms;
@@ -103,17 +106,40 @@ final class Accumulators {
         }
     }
 
-    /** Returns whether no argument and no sum can overflow when rowCount rows of the cursor's block are added. */
+    /**
+     * Prepares for rowCount rows of the cursor's block, and returns whether no argument can overflow. {@link #addRows}
+     * throws {@link UnsupportedAggregationException} before a sum does.
+     */
     boolean addBounds(ScanCursor cursor, int rowCount) {
-        boolean isSafe = true;
+        boolean exceedsBounds = false;
         for (int index = 0; index < terms.size(); index++) {
+            double magnitude = 0;
             for (RowFunction argument : terms.get(index).arguments()) {
-                sumBounds[index] += argument.getMagnitude(cursor) * rowCount;
+                magnitude += argument.getMagnitude(cursor);
             }
-            isSafe &= sumBounds[index]
-                    < (terms.get(index).kind() == Measure.Kind.SUM ? RowFunction.MAX_MAGNITUDE : Double.MAX_VALUE);
+            if (!Double.isFinite(magnitude)) {
+                return false;
+            }
+            if (!measuresSums && terms.get(index).kind() == Measure.Kind.SUM) {
+                sumBounds[index] += magnitude * rowCount;
+                exceedsBounds |= sumBounds[index] >= RowFunction.MAX_MAGNITUDE;
+            }
         }
-        return isSafe;
+        if (exceedsBounds) {
+            measuresSums = true;
+            Arrays.fill(sumBounds, 0);
+            for (int group = 1; group < usedGroupCount; group++) {
+                for (int index = 0; index < sumBounds.length; index++) {
+                    sumBounds[index] = Math.max(sumBounds[index], Math.abs((double) values[group * stride + index]));
+                }
+            }
+        }
+        return true;
+    }
+
+    /** Returns whether {@link #addRows} must see each row by itself, since the sum of a run can overflow. */
+    boolean measuresSums() {
+        return measuresSums;
     }
 
     /**
@@ -193,6 +219,11 @@ final class Accumulators {
         }
         if (term.kind() == Measure.Kind.COUNT_DISTINCT) {
             flagChanges(values, lastValueOffsets[termIndex], positions, output, cursor.count, hasNulls);
+        } else if (measuresSums && term.kind() == Measure.Kind.SUM) {
+            for (int row = 0; row < cursor.count; row++) {
+                sumBounds[termIndex] += Math.abs((double) output[row]);
+            }
+            BlockScan.verifyNoOverflow(sumBounds[termIndex] < RowFunction.MAX_MAGNITUDE);
         }
     }
 

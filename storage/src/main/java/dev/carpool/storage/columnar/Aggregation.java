@@ -125,7 +125,9 @@ public final class Aggregation extends BlockScan {
     void startBlock(int rowCount, int dateCount) {
         verifyNoOverflow(accumulators.addBounds(cursor, rowCount));
         groups.reserve(rowCount, hasDateKey ? dateCount : 0);
-        runSelection = rowCount < MIN_ROWS_FOR_RUNS ? null : RunSelection.find(plan.steps, cursor);
+        runSelection = (rowCount < MIN_ROWS_FOR_RUNS || accumulators.measuresSums())
+                ? null
+                : RunSelection.find(plan.steps, cursor);
     }
 
     @Override

@@ -94,7 +94,7 @@ abstract class BlockScan {
 
     static void verifyNoOverflow(boolean isSafe) {
         if (!isSafe) {
-            throw new UnsupportedAggregationException("A number can exceed 64 bits");
+            throw new UnsupportedAggregationException("A number can exceed 64 bits", true);
         }
     }
 

@@ -161,6 +161,14 @@ record FunctionCompiler(
                 yield findScalar(
                         ScalarOperator.FLOOR_QUOTIENT, arguments.getFirst(), source, findDivisor(call, source));
             }
+            case SplitSums.HIGH_NAME + "/1", SplitSums.LOW_NAME + "/1" ->
+                findScalar(
+                        call.name().equals(SplitSums.HIGH_NAME)
+                                ? ScalarOperator.TRUNCATED_QUOTIENT
+                                : ScalarOperator.REMAINDER,
+                        arguments.getFirst(),
+                        arguments.getFirst().type(),
+                        SplitSums.BASE);
             case "case/3" -> arguments.size() % 2 == 1 ? findCase(arguments, type) : null;
             default -> null;
         };

@@ -171,7 +171,8 @@ public final class ValueDictionary {
     /** Returns the value of each existing code, with {@link PackedColumn#NULL} for NULL. The array is shared. */
     long[] getNumbers() {
         if (!hasOnlyNumbers) {
-            throw new UnsupportedAggregationException("A value is not a 64-bit integer: type=" + type.getDuckDbType());
+            throw new UnsupportedAggregationException(
+                    "A value is not a 64-bit integer: type=" + type.getDuckDbType(), type.isExactNumber());
         }
         return numbers;
     }
