@@ -72,7 +72,7 @@ final class ClusterController {
         hubs = new HubRegistry(topology, loop.getNanos());
         retained = new RetainedSlices(hubs::isLive);
         selector = new HubSelector(loop, slowHubs);
-        liveness = new HubLiveness(hubs, selector, retained::handleLivenessChange, this::handleHubFailure);
+        liveness = new HubLiveness(loop, hubs, selector, retained::handleLivenessChange, this::handleHubFailure);
         connectivity = new SiteConnectivity(calls, hubs);
         inventories = new InventoryFetcher(calls, retained, this::publishSnapshot);
         repairer = new ReplicaRepairer(hubs, options.repairDelay());

@@ -1,5 +1,6 @@
 package dev.carpool.coordinator.cluster;
 
+import dev.carpool.coordinator.loop.EventLoop;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.protocol.Failure;
@@ -20,12 +21,19 @@ import org.slf4j.LoggerFactory;
 final class HubLiveness {
     private static final Logger LOG = LoggerFactory.getLogger(HubLiveness.class);
 
+    private final EventLoop loop;
     private final HubRegistry hubs;
     private final HubSelector selector;
     private final Runnable onReturn;
     private final BiConsumer<String, Failure> onFailure;
 
-    HubLiveness(HubRegistry hubs, HubSelector selector, Runnable onReturn, BiConsumer<String, Failure> onFailure) {
+    HubLiveness(
+            EventLoop loop,
+            HubRegistry hubs,
+            HubSelector selector,
+            Runnable onReturn,
+            BiConsumer<String, Failure> onFailure) {
+        this.loop = loop;
         this.hubs = hubs;
         this.selector = selector;
         this.onReturn = onReturn;
@@ -42,6 +50,7 @@ final class HubLiveness {
             if (!hub.isLive) {
                 LOG.info("Hub is live: hub={}", hub.name);
                 hub.isLive = true;
+                hub.liveSinceNanos = loop.getNanos();
                 hub.connectedSites = hub.reportedSites.subtract(hub.probedSites);
                 onReturn.run();
             }
@@ -59,6 +68,7 @@ final class HubLiveness {
         LOG.warn("Hub is not live: hub={}, reason={}", hub.name, reason);
         hub.isLive = false;
         hub.hasFailed = true;
+        hub.failedAtNanos = loop.getNanos();
         hub.connectedSites = IntRanges.EMPTY;
         onFailure.accept(
                 hub.name, Failure.of(code, "Hub is unreachable: hub=%s, reason=%s".formatted(hub.name, reason)));

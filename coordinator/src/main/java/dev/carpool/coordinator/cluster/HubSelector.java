@@ -51,9 +51,10 @@ final class HubSelector {
         for (HubState hub : candidates.stream()
                 .sorted(Comparator.comparing(each -> each.isLive))
                 .toList()) {
-            if ((slowHubs.isSlow(hub.name, loop.getNanos()) || isReturningInBurst(hub))
+            boolean isSlow = slowHubs.isSlow(hub.name, loop.getNanos());
+            if ((isSlow || isReturningInBurst(hub))
                     && candidates.size() > RESULT_COPY_COUNT
-                    && canMoveSites(hub, candidates, topology)) {
+                    && canMoveSites(hub, isSlow ? candidates : selectSurvivors(hub, candidates), topology)) {
                 candidates.remove(hub);
                 removed.add(hub);
             }
@@ -77,6 +78,13 @@ final class HubSelector {
                         .map(other -> other.reportedSites)
                         .reduce(IntRanges.EMPTY, IntRanges::union)
                         .containsAll(shard.sites().intersect(hub.reportedSites)));
+    }
+
+    /** Returns the candidates that have been live since before {@code hub} failed. The caches of the others are as cold as its own. */
+    private static List<HubState> selectSurvivors(HubState hub, List<HubState> candidates) {
+        return candidates.stream()
+                .filter(other -> other.isLive && other.liveSinceNanos - hub.failedAtNanos < 0)
+                .toList();
     }
 
     /**

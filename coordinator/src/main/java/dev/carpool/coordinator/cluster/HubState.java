@@ -14,6 +14,11 @@ final class HubState {
     /** When {@link #isResponsive} last changed, or when the controller learned of the hub. */
     long responsivenessChangedAtNanos;
 
+    /** When it last became live, and when it last stopped being live. */
+    long liveSinceNanos;
+
+    long failedAtNanos;
+
     boolean isLive;
     boolean isExcluded;
     boolean hasFailed;

@@ -126,6 +126,23 @@ class WindowSchedulerTest {
         assertThat(getLiveHubs()).hasSize(3);
     }
 
+    @Test
+    void usesEveryHubInABurstAfterAllHaveRestarted() {
+        simulation.runFor(SECOND);
+        List<String> names = List.of("hub-1", "hub-2", "hub-3");
+        names.forEach(simulation.hubs::crashHub);
+        simulation.hubs.transferTime = Duration.ofSeconds(30);
+        IntStream.range(0, 100).forEach(index -> simulation.submit("SELECT " + index, Sites.ALL));
+
+        for (String name : names) {
+            simulation.runFor(SECOND);
+            simulation.hubs.recoverHub(name);
+        }
+        simulation.runFor(SECOND);
+
+        assertThat(getLiveHubs()).isEqualTo(names);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void keepsAHubThatIsOnlyBusy(boolean isDelayMeasured) {
