@@ -130,3 +130,21 @@ SELECT kind, product_id, sum(quantity) FROM (SELECT 'in' AS kind, product_id, qu
 -- fragment: sales by[channel] measures[SUM(net_amount)]
 WITH totals AS (SELECT channel, sum(net_amount) AS net FROM sales GROUP BY 1) SELECT channel, round(net / (SELECT
   sum(net) FROM totals), 4) FROM totals;
+
+-- name: concatenated_receipts_are_counted_at_the_sites
+-- fragment: sales measures[COUNT_DISTINCT(receipt_id)]
+SELECT count(DISTINCT site_id || '-' || receipt_id) FROM sales;
+SELECT count(DISTINCT concat(receipt_id, ' at ', site_id)) FROM sales;
+SELECT count(DISTINCT concat_ws('/', site_id::varchar, receipt_id::text)) FROM sales;
+
+-- name: ambiguous_concatenations
+SELECT count(DISTINCT site_id::text || line_number), count(DISTINCT site_id || '1' || line_number),
+  count(DISTINCT concat(site_id, '-', customer_id)), count(DISTINCT site_id || '-' || customer_id),
+  count(DISTINCT (site_id || '-' || receipt_id)::varchar(3)), count(DISTINCT concat_ws(NULL, site_id, receipt_id)) FROM sales;
+SELECT concat(nullif(channel, 'till'), nullif(channel, 'online')), count(DISTINCT (site_id, receipt_id)) FROM sales GROUP BY 1;
+SELECT concat_ws(channel, p.brand, p.product_id), sum(quantity) FROM sales LEFT JOIN products p USING (product_id) GROUP BY 1;
+
+-- name: labels_are_joined_in_the_residual
+-- fragment: sales by[channel, sale_date] measures[SUM(net_amount)]
+SELECT concat(channel, ' on ', sale_date), sum(net_amount) FROM sales GROUP BY 1;
+SELECT concat_ws('/', sale_date, channel || '!'), sum(net_amount) FROM sales GROUP BY 1;

@@ -163,3 +163,11 @@ SELECT count(*) FROM sales a JOIN sales b ON b.site_id = a.site_id AND b.receipt
 -- fragment: derived[sales] dates[2026-01-01, *]
 SELECT count(*) FROM sales a JOIN sales b ON b.site_id = a.site_id AND b.customer_id = a.customer_id
   WHERE a.sale_date >= '2026-01-01' AND b.sale_date >= '2026-01-01';
+
+-- name: subquery_on_the_site_alone_is_aggregated
+-- fragment: sales by[$site] measures[SUM(net_amount)] dates[2026-06-01, *]
+-- fragment: sales by[$site] dates[*, 2026-01-01]
+SELECT sum(net_amount) FROM sales WHERE sale_date >= '2026-06-01'
+  AND site_id IN (SELECT site_id FROM sales WHERE sale_date < '2026-01-01' GROUP BY 1);
+SELECT sum(net_amount) FROM sales s WHERE sale_date >= '2026-06-01'
+  AND NOT EXISTS (SELECT FROM sales o WHERE o.site_id = s.site_id AND o.sale_date < '2026-01-01');

@@ -2,6 +2,7 @@ package dev.carpool.planner;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Fragment;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.aggregate.Source;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
@@ -52,6 +54,8 @@ public final class ReductionAdvisor {
 
     private static final int MAX_ENTRY_COUNT = 20_000;
 
+    private static final int NOT_LISTED = -1;
+
     private final Planner planner;
 
     private final long minSavedBytes;
@@ -72,10 +76,25 @@ public final class ReductionAdvisor {
             IntRanges rankedSites,
             int maxListSize,
             long estimatedBytes,
-            long unreducedBytes) {}
+            long unreducedBytes) {
+        /** Returns the query that follows the key query. */
+        public CompiledQuery restrictQuery(CompiledQuery query, KeySet keys) {
+            return shape.listedSizeClass != NOT_LISTED && (!keys.isComplete() || keys.getValueCount() > maxListSize)
+                    ? reduction.removeFrom(query)
+                    : reduction.restrictQuery(query, keys, maxListSize);
+        }
+    }
 
-    /** The reductions that are expected to succeed or fail alike. */
-    public record Shape(Reduction.Basis basis, Source source, Expression key, boolean isOneSite) {}
+    /**
+     * The reductions that are expected to succeed or fail alike.
+     *
+     * @param listedSizeClass the binary logarithm of the key query's input bytes, if the reduction saves only the hubs' time.
+     *     Its keys must then fit a list, since ranges of scattered keys drop few rows, and keep a fragment from being shared.
+     */
+    public record Shape(Reduction.Basis basis, Source source, Expression key, boolean isOneSite, int listedSizeClass) {}
+
+    /** A choice and its order among those of a query. {@code remainingShare} is that of the bytes which it saves. */
+    private record Candidate(Choice choice, int priority, double remainingShare) {}
 
     /** A reduction must save {@code minSavedBytes} for each site whose columns the hubs lack. If that is negative, every reduction is chosen. */
     public ReductionAdvisor(Planner planner, long minSavedBytes) {
@@ -84,14 +103,15 @@ public final class ReductionAdvisor {
         this.minSavedBytes = minSavedBytes;
     }
 
-    /** Returns the reduction that saves most, if one is worth its round. One that selects dates comes first, since it
-     * keeps the fragments shareable. {@code slices} has one for each fragment. */
+    /**
+     * Returns the reduction that saves most, if one is worth its round. Bytes on site links come before the hubs' time. For
+     * those, one that selects dates comes first, since it keeps the fragments shareable. {@code slices} has one for each fragment.
+     */
     public Optional<Choice> findChoice(CompiledQuery query, List<Slice> slices, ClusterView view) {
         return query.reductions().stream()
                 .flatMap(reduction -> evaluateReduction(reduction, query, slices, view).stream())
-                .min(Comparator.comparing((Choice choice) -> !choice.reduction().isDateColumn())
-                        .thenComparingDouble(
-                                choice -> (choice.estimatedBytes() + 1.0) / (choice.unreducedBytes() + 1)));
+                .min(Comparator.comparingInt(Candidate::priority).thenComparingDouble(Candidate::remainingShare))
+                .map(Candidate::choice);
     }
 
     /** Returns the rows on the slice's dates at its largest site. */
@@ -131,7 +151,7 @@ public final class ReductionAdvisor {
         }
     }
 
-    private Optional<Choice> evaluateReduction(
+    private Optional<Candidate> evaluateReduction(
             Reduction reduction, CompiledQuery query, List<Slice> slices, ClusterView view) {
         List<Slice> targets = reduction.fragmentIndexes().stream()
                 .map(slices::get)
@@ -142,22 +162,33 @@ public final class ReductionAdvisor {
         }
         Slice target = targets.getFirst();
         double siteCount = (double) target.sites().getSize();
-        Shape shape = new Shape(reduction.basis(), target.definition().source(), reduction.key(), siteCount == 1);
+        IntFunction<Shape> createShape = sizeClass ->
+                new Shape(reduction.basis(), target.definition().source(), reduction.key(), siteCount == 1, sizeClass);
+        int priority = reduction.isDateColumn() ? 0 : 1;
         if (minSavedBytes < 0) {
-            return Optional.of(
-                    new Choice(reduction, shape, findRankedSites(reduction, targets, view), KeySet.MAX_SIZE, 0, 0));
+            Choice choice = new Choice(
+                    reduction,
+                    createShape.apply(NOT_LISTED),
+                    findRankedSites(reduction, targets, view),
+                    KeySet.MAX_SIZE,
+                    0,
+                    0);
+            return Optional.of(new Candidate(choice, priority, 0));
         }
         double ownBytes = sumBytes(targets, slice -> planner.getUnsharedBytes(slice, view));
-        if (ownBytes / siteCount < minSavedBytes
-                || failureBalances.getOrDefault(shape, 0) >= MAX_FAILURES_PER_SUCCESS) {
+        if (ownBytes / siteCount < minSavedBytes) {
             return Optional.empty();
         }
         List<Slice> missingParts = findMissingParts(targets, view);
         double missingBytes = Math.min(ownBytes, sumBytes(missingParts, slice -> planner.getMissingBytes(slice, view)));
+        if (missingBytes == 0 && (reduction.basis() instanceof Reduction.TopN || ownBytes < LARGE_MERGE_BYTES)) {
+            return Optional.empty();
+        }
         int missingSiteCount = planner.countNonEmptySites(withSites(target, getSites(missingParts)));
         IntRanges rankedSites = findRankedSites(reduction, targets, view);
         double reducedBytes = siteCount * ROUND_BYTES;
-        boolean savesMerge = false;
+        double sourceBytes = 0;
+        double mergedBytes = ownBytes;
         switch (reduction.basis()) {
             case Reduction.TopN topN ->
                 reducedBytes += REPORTED_GROUP_BYTES
@@ -171,25 +202,37 @@ public final class ReductionAdvisor {
                 double selectivity = estimateSelectivity(semiJoin, sources, target, view);
                 reducedBytes += sumBytes(findMissingParts(sources, view), slice -> planner.getMissingBytes(slice, view))
                         + selectivity * missingBytes;
-                double mergedBytes =
-                        sumBytes(sources, slice -> planner.getUnsharedBytes(slice, view)) + selectivity * ownBytes;
-                savesMerge = ownBytes >= LARGE_MERGE_BYTES && ownBytes >= 2 * mergedBytes;
+                sourceBytes = sumBytes(sources, slice -> planner.getUnsharedBytes(slice, view));
+                mergedBytes = sourceBytes + selectivity * ownBytes;
             }
         }
         boolean savesBytes = missingBytes >= (reduction.isDateColumn() ? MIN_DATE_GAIN : MIN_GAIN) * reducedBytes
-                && missingBytes - reducedBytes >= (double) minSavedBytes * missingSiteCount;
+                && missingBytes - reducedBytes >= (double) minSavedBytes * missingSiteCount
+                && !isRankingTooSlow(reduction, targets, rankedSites, view);
+        boolean savesMerge = ownBytes >= LARGE_MERGE_BYTES && ownBytes >= 2 * mergedBytes;
+        boolean needsList =
+                !savesBytes && !reduction.isDateColumn() && !reduction.key().equals(AggregateRows.SITE);
+        Shape shape = createShape.apply(needsList ? Math.getExponent(1 + sourceBytes) : NOT_LISTED);
+        if (!(savesBytes || savesMerge) || failureBalances.getOrDefault(shape, 0) >= MAX_FAILURES_PER_SUCCESS) {
+            return Optional.empty();
+        }
         int maxListSize = (int) Math.min(KeySet.MAX_SIZE, ownBytes / siteCount / 2 / LISTED_KEY_BYTES);
-        boolean isTooSlow = savesBytes
-                && reduction.basis() instanceof Reduction.TopN
+        Choice choice = new Choice(
+                reduction, shape, rankedSites, maxListSize, Math.round(reducedBytes), Math.round(missingBytes));
+        return Optional.of(
+                savesBytes
+                        ? new Candidate(choice, priority, reducedBytes / missingBytes)
+                        : new Candidate(choice, Integer.MAX_VALUE, mergedBytes / ownBytes));
+    }
+
+    private static boolean isRankingTooSlow(
+            Reduction reduction, List<Slice> targets, IntRanges rankedSites, ClusterView view) {
+        return reduction.basis() instanceof Reduction.TopN
                 && !ranksPartialSums(reduction)
                 && targets.stream()
                                 .mapToDouble(slice -> estimateMaxRowCount(withSites(slice, rankedSites), view))
                                 .sum()
                         > MAX_RANKED_ROW_COUNT;
-        return (savesBytes && !isTooSlow) || savesMerge
-                ? Optional.of(new Choice(
-                        reduction, shape, rankedSites, maxListSize, Math.round(reducedBytes), Math.round(missingBytes)))
-                : Optional.empty();
     }
 
     /** One site's missing columns must not count as missing at the other sites, as they do for a shared aggregate. */

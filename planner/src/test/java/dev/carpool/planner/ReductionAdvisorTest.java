@@ -1,6 +1,7 @@
 package dev.carpool.planner;
 
 import static dev.carpool.planner.TestingWarehouse.CATALOG;
+import static dev.carpool.planner.TestingWarehouse.DAY;
 import static dev.carpool.planner.TestingWarehouse.ITEM;
 import static dev.carpool.planner.TestingWarehouse.sumBy;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +15,7 @@ import dev.carpool.core.aggregate.HeldColumns;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.core.query.KeySet;
 import dev.carpool.core.query.Reduction;
 import dev.carpool.planner.ReductionAdvisor.Choice;
 import java.util.List;
@@ -62,6 +64,26 @@ class ReductionAdvisorTest {
 
         assertThat(findChoice(createSemiJoin(), held).orElseThrow().unreducedBytes())
                 .isCloseTo(findChoice(createSemiJoin()).orElseThrow().unreducedBytes() / 20, within(1L));
+    }
+
+    @Test
+    void appliesOnlyAListOfKeysToHeldColumns() {
+        Reduction other = new Reduction(new Reduction.SemiJoin(false, true), List.of(0), DAY, true, createQuery());
+        CompiledQuery plain = createQuery(TARGET.definition());
+        CompiledQuery query = plain.withFragments(plain.fragments(), List.of(createSemiJoin(), other));
+        Choice held = findChoice(createSemiJoin(), new HeldColumns("facts", COLUMNS, SITES, IntRanges.ALL))
+                .orElseThrow();
+        KeySet scattered = new KeySet(List.of(new KeySet.Range(1, 40_000, 9000)), List.of(), false, true);
+        KeySet few = new KeySet(List.of(new KeySet.Range(7, 8, 2)), List.of(), false, true);
+
+        assertThat(held.restrictQuery(query, scattered))
+                .isEqualTo(plain.withFragments(plain.fragments(), List.of(other)));
+        assertThat(held.restrictQuery(query, few).fragments()).isNotEqualTo(plain.fragments());
+        assertThat(findChoice(createSemiJoin())
+                        .orElseThrow()
+                        .restrictQuery(query, scattered)
+                        .fragments())
+                .isNotEqualTo(plain.fragments());
     }
 
     private static Optional<Choice> findChoice(Reduction reduction, HeldColumns... heldColumns) {

@@ -223,6 +223,18 @@ class ReductionTest {
                 .allMatch(reduction -> databases.findKeys(reduction).isComplete());
     }
 
+    @Test
+    void appliesBothEndsOfAJoinedRangeOfDates() {
+        CompiledQuery query = databases.assertSameRows(
+                "SELECT sum(amount) FROM sales, (VALUES (DATE '2026-01-05', DATE '2026-01-07')) v(a, b) WHERE day BETWEEN a AND b");
+        while (!query.reductions().isEmpty()) {
+            Reduction reduction = query.reductions().getFirst();
+            query = reduction.restrictQuery(query, databases.findKeys(reduction), KeySet.MAX_SIZE);
+        }
+
+        assertThat(query.fragments().getFirst().dates().getSize()).isEqualTo(3);
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {
@@ -262,6 +274,14 @@ class ReductionTest {
             1 | SELECT count(*) FROM orders o WHERE destination NOT IN (SELECT bonus FROM sales s WHERE s.code = o.code)
             1 | SELECT sum(quantity) FROM orders WHERE item_id IN (SELECT item_id FROM sales WHERE bonus = 2)
             1 | SELECT count(*), count(o.day), sum(amount) FROM orders o FULL JOIN sales s ON s.code = o.code AND s.day = o.day
+            1 | SELECT count(DISTINCT code) FROM orders o WHERE NOT EXISTS (SELECT FROM sales s WHERE s.code = o.code AND bonus = 2)
+            1 | SELECT o.code, o.day FROM orders o LEFT JOIN sales s USING (code, day) WHERE s.day IS NULL ORDER BY 1, 2 LIMIT 9
+            1 | SELECT s.day FROM orders o JOIN sales s USING (code) ORDER BY 1 LIMIT 70 OFFSET 3
+            1 | SELECT count(*) FROM (SELECT code FROM sales EXCEPT SELECT code FROM orders) t
+            1 | SELECT count(*), max(day) FROM (SELECT item_id, day FROM sales INTERSECT ALL SELECT item_id, day FROM orders) t
+            1 | SELECT count(DISTINCT code) FROM (SELECT code, day FROM sales EXCEPT ALL SELECT code, day FROM orders) t
+            1 | SELECT count(*) FROM (SELECT code, 1 FROM sales UNION SELECT code, quantity FROM orders) t
+            0 | SELECT count(*) FROM (SELECT item_id FROM items EXCEPT SELECT item_id FROM sales) t
             0 | SELECT count(*) FROM orders WHERE item_id NOT IN (SELECT item_id FROM sales)
             0 | SELECT code IN (SELECT code FROM sales WHERE bonus = 2), count(*) FROM orders GROUP BY 1
             0 | SELECT count(DISTINCT s.code) FROM sales s FULL JOIN items i USING (item_id)

@@ -127,7 +127,7 @@ final class QueryStages {
     boolean applyKeys(ReductionAdvisor.Choice choice, Attempt attempt, KeySet keys) {
         finishCurrent();
         CompiledQuery original = getCurrent().query();
-        CompiledQuery reduced = choice.reduction().restrictQuery(original, keys, choice.maxListSize());
+        CompiledQuery reduced = choice.restrictQuery(original, keys);
         boolean isRestricted = !reduced.fragments().equals(original.fragments());
         replaceQuery(reduced);
         keyAttempts.add(attempt);

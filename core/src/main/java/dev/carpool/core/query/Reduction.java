@@ -84,7 +84,8 @@ public record Reduction(
     }
 
     /**
-     * Returns the query with its fragments restricted to the keys, and without further reductions of those fragments.
+     * Returns the query with its fragments restricted to the keys, and without further reductions of those fragments, except
+     * for the other end of a range of dates.
      *
      * @param maxListSize more keys than this are not listed one by one
      */
@@ -95,8 +96,20 @@ public record Reduction(
         return query.withFragments(
                 fragments,
                 query.reductions().stream()
-                        .filter(other -> Collections.disjoint(other.fragmentIndexes, fragmentIndexes))
+                        .filter(other -> Collections.disjoint(other.fragmentIndexes, fragmentIndexes)
+                                || (boundsDates() && other.boundsDates() && !other.equals(this)))
                         .toList());
+    }
+
+    /** Returns the query with its other reductions. */
+    public CompiledQuery removeFrom(CompiledQuery query) {
+        return query.withFragments(
+                query.fragments(),
+                query.reductions().stream().filter(other -> !other.equals(this)).toList());
+    }
+
+    private boolean boundsDates() {
+        return isDateColumn && basis instanceof SemiJoin semiJoin && !semiJoin.findsDates();
     }
 
     private Fragment restrictFragment(Fragment fragment, KeySet keys, int maxListSize) {

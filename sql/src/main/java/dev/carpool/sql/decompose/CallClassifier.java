@@ -66,16 +66,20 @@ record CallClassifier(Aggregate aggregate, @Nullable SiteRows siteRows, Catalog 
         }
         AggregateCall call = moveCaseToFilter(original);
         List<Expression> keys = Relations.getValues(aggregate.keys());
-        List<Expression> arguments = call.arguments().stream()
-                .filter(argument -> !rows.isSiteId(argument))
-                .toList();
+        Nullability nullability = rows.getNullability(catalog).assume(getConjuncts(call));
+        List<Expression> integers = call.arguments().size() == 1
+                ? Concatenations.findSeparatedIntegers(call.arguments().getFirst())
+                : List.of();
+        List<Expression> counted = !integers.isEmpty() && integers.stream().allMatch(nullability::isNeverNull)
+                ? integers
+                : call.arguments();
+        List<Expression> arguments =
+                counted.stream().filter(argument -> !rows.isSiteId(argument)).toList();
         boolean isOneSite = Predicates.findEqualities(rows.conjuncts()).stream()
                 .anyMatch(equality -> rows.isSiteId(equality.left()) && equality.right() instanceof Literal);
-        boolean isPerSite = isOneSite
-                || arguments.size() < call.arguments().size()
-                || keys.stream().anyMatch(rows::isSiteId);
+        boolean isPerSite =
+                isOneSite || arguments.size() < counted.size() || keys.stream().anyMatch(rows::isSiteId);
         // A row argument counts even if it contains a NULL, unlike the measure's tuples.
-        Nullability nullability = rows.getNullability(catalog).assume(getConjuncts(call));
         boolean countsNulls = call.arguments().size() > 1 && !arguments.stream().allMatch(nullability::isNeverNull);
         boolean isSafe =
                 Stream.concat(keys.stream(), Relations.streamOperands(call)).allMatch(rows::isSafe);

@@ -9,9 +9,11 @@ import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expression.Literal;
+import dev.carpool.core.expression.Expressions;
 import dev.carpool.sql.function.Comparisons;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.function.Literals;
+import dev.carpool.sql.value.Interval;
 import java.math.BigDecimal;
 import java.time.DayOfWeek;
 import java.time.Duration;
@@ -110,6 +112,20 @@ record DatePredicateSolver(ColumnSchema dateColumn) {
     }
 
     private Optional<IntRanges> compare(String operator, Expression value, Expression bound, boolean isCertain) {
+        // An age in days is the only decreasing function.
+        if (value.isCall("-")
+                && dateColumn.type().equals(SqlType.DATE)
+                && isDateColumn(value.getChildren().getLast())
+                && Literals.findValue(value.getChildren().getFirst()) instanceof LocalDate today
+                && Literals.findValue(bound) instanceof Long age) {
+            return age > today.toEpochDay() - MAX_DAY && age < today.toEpochDay() - MIN_DAY
+                    ? compare(
+                            Comparisons.mirror(operator),
+                            value.getChildren().getLast(),
+                            Literals.of(today.minusDays(age), SqlType.DATE),
+                            isCertain)
+                    : Optional.empty();
+        }
         // Selects the dates whose values all equal the bound, rather than those on which any value does.
         boolean isNarrow = isCertain == Set.of("=", "<=", ">=").contains(operator);
         IntFunction<Object> startFunction = findFunction(value, !isNarrow);
@@ -171,6 +187,11 @@ record DatePredicateSolver(ColumnSchema dateColumn) {
                 && divisor > 0) {
             return date -> date / divisor;
         }
+        Duration shift = findShift(value);
+        if (shift != null) {
+            IntFunction<Object> unshifted = findFunction(value.getChildren().getFirst(), isUpper);
+            return unshifted == null ? null : day -> ((LocalDateTime) unshifted.apply(day)).plus(shift);
+        }
         if (!(value instanceof Call call)
                 || call.arguments().size() != (call.name().equals("timezone") ? 2 : 1)) {
             return null;
@@ -187,6 +208,23 @@ record DatePredicateSolver(ColumnSchema dateColumn) {
         }
         Function<LocalDateTime, Object> step = findStep(call, isUpper);
         return step == null ? null : day -> step.apply((LocalDateTime) input.apply(day));
+    }
+
+    /** Returns the constant that a call adds to a date or to a timestamp without a zone. Months have no constant length. */
+    private static @Nullable Duration findShift(Expression value) {
+        if (!(value.isCall("+") || value.isCall("-"))
+                || !(value.type().equals(SqlType.DATE) || value.type().equals(SqlType.TIMESTAMP))
+                || !value.getChildren().getFirst().type().equals(value.type())
+                || Expressions.canFail(value)) {
+            return null;
+        }
+        Duration shift = switch (Literals.findValue(value.getChildren().getLast())) {
+            case Long dayCount -> Duration.ofDays(dayCount);
+            case Interval interval
+            when interval.months() == 0 -> Duration.ofDays(interval.days()).plus(interval.micros(), ChronoUnit.MICROS);
+            case null, default -> null;
+        };
+        return shift != null && value.isCall("-") ? shift.negated() : shift;
     }
 
     private @Nullable Function<LocalDateTime, Object> findStep(Call call, boolean isUpper) {

@@ -13,6 +13,7 @@ import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.core.expression.Expression.Lookup;
+import dev.carpool.core.expression.Expressions;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.sql.decompose.DatePeriods.Period;
 import dev.carpool.sql.decompose.MeasureNormalizer.Term;
@@ -82,7 +83,7 @@ final class FragmentBuilder {
                         .toList();
     }
 
-    /** No expression of the request may fail. Without date conditions, two aggregate rows of one site differ in a requested key. */
+    /** No expression of the request may fail. With a distinct count, two aggregate rows of one site and period differ in a requested key. */
     PartialRows build(SiteRows rows, PartialRequest request) {
         SourceBinding binding = SourceBinding.of(
                 rows,
@@ -157,7 +158,7 @@ final class FragmentBuilder {
             implied = List.of(ExpressionFactory.or(
                     filters.stream().map(ExpressionFactory::and).toList()));
         }
-        AggregateRowColumns aggregateRows = new AggregateRowColumns(request.keys(), conjuncts);
+        AggregateRowColumns aggregateRows = new AggregateRowColumns(splitLabels(request), conjuncts);
         PartialRows rows = PartialRows.create(
                 Relations.createEmpty(List.of()),
                 request,
@@ -200,6 +201,34 @@ final class FragmentBuilder {
                         .mapToObj(index -> new ScanColumn(
                                 outputs.get(index), stored.get(index).name()))
                         .toList()));
+    }
+
+    /**
+     * Returns the request's keys, with each concatenation of attributes replaced by those. They share aggregates with other
+     * queries, and the residual joins them once for each group. Without measures, the text may be needed as a partition key.
+     */
+    private static List<Expression> splitLabels(PartialRequest request) {
+        if (request.measures().isEmpty()
+                || request.measures().stream().anyMatch(measure -> measure.kind() == Measure.Kind.COUNT_DISTINCT)) {
+            return request.keys();
+        }
+        return request.keys().stream()
+                .flatMap(key -> {
+                    List<Expression> parts = Concatenations.getParts(key);
+                    return parts.stream().allMatch(part -> isAttribute(part, key)) ? parts.stream() : Stream.of(key);
+                })
+                .toList();
+    }
+
+    /** Rejects a part of a label that is likely to identify a transaction or a customer. */
+    private static boolean isAttribute(Expression part, Expression label) {
+        return Predicates.hasExactEquality(part.type())
+                && (!(part instanceof Column)
+                        || part.type().isString()
+                        || part.type().equals(SqlType.DATE)
+                        || part.equals(AggregateRows.SITE)
+                        || Expressions.streamLookups(label)
+                                .anyMatch(lookup -> lookup.key().contains(part)));
     }
 
     /** Removes the conversions that keep distinct values distinct, which BI tools add around keys. */

@@ -6,8 +6,10 @@ import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expressions;
+import dev.carpool.sql.function.Literals;
 import dev.carpool.sql.function.MixedScale;
 import dev.carpool.sql.plan.Relation;
+import dev.carpool.sql.rewrite.CaseBranch;
 import dev.carpool.sql.rewrite.Predicates;
 import dev.carpool.sql.rewrite.Substitution;
 import dev.carpool.sql.value.Types;
@@ -44,10 +46,8 @@ final class RequestSplit {
         inputColumns.forEach(_ -> inputKeys.add(new ArrayList<>()));
         request.keys().forEach(this::addKeys);
         for (Measure measure : request.measures()) {
-            IntStream.range(0, inputColumns.size())
-                    .mapToObj(index -> findPushedMeasure(measure, index))
-                    .flatMap(Optional::stream)
-                    .findFirst()
+            findPushedMeasure(measure)
+                    .or(() -> moveCaseToFilter(measure).flatMap(this::findPushedMeasure))
                     .ifPresentOrElse(
                             pushed -> {
                                 pushedMeasures.put(measure, pushed);
@@ -111,6 +111,37 @@ final class RequestSplit {
                 .filter(index -> index != excludedIndex)
                 .mapToObj(index -> inputs.get(index).weight())
                 .reduce(Partials.ONE, (left, right) -> Partials.multiply(left, right, SqlType.BIGINT));
+    }
+
+    /** Matches a measure of a CASE with one contributing branch, whose condition may read another input than its value. */
+    private static Optional<Measure> moveCaseToFilter(Measure measure) {
+        if (measure.arguments().size() != 1
+                || !CaseBranch.isSplittable(measure.arguments().getFirst())
+                || Expressions.canFail(measure.arguments().getFirst())) {
+            return Optional.empty();
+        }
+        List<Measure> branches = CaseBranch.split((Call) measure.arguments().getFirst()).stream()
+                .filter(branch -> !Literals.isNull(branch.result())
+                        && !(measure.kind() == Measure.Kind.SUM && isZero(branch.result())))
+                .map(branch -> new Measure(
+                        measure.kind(),
+                        List.of(branch.result()),
+                        Predicates.splitConjuncts(Predicates.concat(measure.filter(), branch.conjuncts()))))
+                .toList();
+        return branches.stream()
+                .filter(branch -> branches.size() == 1 && branch.getType().equals(measure.getType()))
+                .findFirst();
+    }
+
+    private static boolean isZero(Expression value) {
+        return value instanceof Expression.Literal(String text, SqlType _) && text != null && text.matches("0(\\.0*)?");
+    }
+
+    private Optional<PushedMeasure> findPushedMeasure(Measure measure) {
+        return IntStream.range(0, inputColumns.size())
+                .mapToObj(index -> findPushedMeasure(measure, index))
+                .flatMap(Optional::stream)
+                .findFirst();
     }
 
     private Optional<PushedMeasure> findPushedMeasure(Measure measure, int inputIndex) {

@@ -321,12 +321,17 @@ public final class ResidualPartitioner {
             case Scan other -> other.equals(scan);
             case Filter _, Project _, Aggregate _, Sort _ ->
                 requiresRows(Relations.getInputs(relation).getFirst(), scan);
+            case Relation.Window window -> isExpansion(window) && requiresRows(window.input(), scan);
             case Relation.Apply apply -> requiresRows(apply.input(), scan);
             case Join join ->
                 (join.kind() != JoinKind.FULL && requiresRows(join.left(), scan))
                         || (join.kind() == JoinKind.INNER && requiresRows(join.right(), scan));
             default -> false;
         };
+    }
+
+    private static boolean isExpansion(Relation.Window window) {
+        return window.calls().stream().allMatch(Relation.WindowCall::isExpansion);
     }
 
     private static Relation renameScans(Relation relation, List<Scan> scans) {
@@ -359,19 +364,39 @@ public final class ResidualPartitioner {
             case Project project ->
                 findKeys(project.input(), Substitution.of(project.assignments()).applyAll(values), ignoresNull);
             case SetOperation union
-            when union.kind() == SetKind.UNION && union.isAll() ->
-                Relations.getInputs(union).stream()
-                        .map(input -> findKeys(
-                                input,
-                                Substitution.of(union.output(), input.getOutput())
-                                        .applyAll(values),
-                                ignoresNull))
-                        .reduce(Optional.of(Map.of()), ResidualPartitioner::mergeKeys);
+            when union.kind() == SetKind.UNION && union.isAll() -> findOperandKeys(union, values, ignoresNull);
+            case SetOperation operation -> findSetKeys(operation, simplifyValues(values, ignoresNull));
+            case Relation.Window window when isExpansion(window) -> findKeys(window.input(), values, ignoresNull);
             case Aggregate aggregate
             when Relations.isPlainGroupBy(aggregate) -> findGroupKeys(aggregate, simplifyValues(values, ignoresNull));
             case Join join when !join.isLateral() -> findJoinKeys(join, simplifyValues(values, ignoresNull));
             default -> Optional.empty();
         };
+    }
+
+    private Optional<Map<Scan, List<Integer>>> findOperandKeys(
+            SetOperation operation, List<Expression> values, boolean ignoresNull) {
+        return Relations.getInputs(operation).stream()
+                .map(input -> findKeys(
+                        input,
+                        Substitution.of(operation.output(), input.getOutput()).applyAll(values),
+                        ignoresNull))
+                .reduce(Optional.of(Map.of()), ResidualPartitioner::mergeKeys);
+    }
+
+    /** An operator that compares the rows of its inputs needs equal rows in one partition, whichever of its columns are the keys. */
+    private Optional<Map<Scan, List<Integer>>> findSetKeys(SetOperation operation, List<Expression> values) {
+        if (!values.isEmpty()) {
+            return operation.output().containsAll(values)
+                    ? findOperandKeys(operation, values, false)
+                    : Optional.empty();
+        }
+        List<Expression> keys = operation.output().stream()
+                .<Expression>map(column -> column)
+                .filter(column ->
+                        findOperandKeys(operation, List.of(column), false).isPresent())
+                .toList();
+        return keys.isEmpty() ? Optional.empty() : findOperandKeys(operation, keys, false);
     }
 
     /** Removes the conditions around a value whose NULLs do not matter, and a value that is always NULL. */
@@ -457,12 +482,15 @@ public final class ResidualPartitioner {
                                 && canPartition(join.left(), equality.left())
                                 && canPartition(join.right(), equality.right()))
                         .toList();
+        // A correlated column is an alias of a fragment's key.
+        Substitution leftInlining = SelectBlock.of(join.left()).getInlining();
         List<Predicates.Equality> used = values.isEmpty()
                 ? equalities
                 : values.stream()
                         .flatMap(value -> equalities.stream()
-                                .filter(equality -> equality.left().equals(value)
-                                        || (isInner && equality.right().equals(value)))
+                                .filter(equality ->
+                                        leftInlining.apply(equality.left()).equals(leftInlining.apply(value))
+                                                || (isInner && equality.right().equals(value)))
                                 .limit(1))
                         .toList();
         return used.isEmpty() || used.size() < values.size()

@@ -78,7 +78,9 @@ final class SiteLocality {
         return switch (relation) {
             case Scan _ -> true;
             case Aggregate aggregate -> isGroupedByTransaction(aggregate);
-            case Apply apply -> hasDetailRows(apply.input()) && Relations.readsSiteTable(apply.subquery(), catalog);
+            case Apply apply ->
+                Relations.readsSiteTable(apply.subquery(), catalog)
+                        && (selectsSites(apply) ? isDerived(apply.input()) : hasDetailRows(apply.input()));
             case Join join ->
                 Relations.getInputs(join).stream().allMatch(input -> Relations.readsSiteTable(input, catalog))
                         && Relations.getInputs(join).stream().anyMatch(this::hasDetailRows)
@@ -88,6 +90,23 @@ final class SiteLocality {
                                 > 1;
             default -> false;
         };
+    }
+
+    /** Matches an IN or EXISTS that reads only the site id of its input, as a filter on comparable stores does. */
+    private boolean selectsSites(Apply apply) {
+        Set<Column> outerColumns = Relations.getCorrelatedColumns(apply.subquery());
+        outerColumns.addAll(
+                Relations.getColumns(Relations.streamExpressions(apply).toList()));
+        outerColumns.retainAll(apply.input().getOutput());
+        return apply.kind() != ApplyKind.SCALAR
+                && findSiteColumns(apply.input())
+                        .filter(columns -> columns.containsAll(outerColumns))
+                        .isPresent();
+    }
+
+    private boolean isDerived(Relation relation) {
+        Relation base = SelectBlock.of(relation).base();
+        return !(base instanceof Scan) && shouldRunAtSites(base);
     }
 
     private boolean hasDetailRows(Relation relation) {

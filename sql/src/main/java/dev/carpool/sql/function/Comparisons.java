@@ -52,6 +52,11 @@ public final class Comparisons {
 
     private Comparisons() {}
 
+    /** Returns the operator that gives the same result with its operands swapped. */
+    public static String mirror(String operator) {
+        return MIRRORED.getOrDefault(operator, operator);
+    }
+
     public static boolean isComparison(String operator) {
         return NEGATED.containsKey(operator);
     }
@@ -149,7 +154,7 @@ public final class Comparisons {
             return literal(operator.contains(order < 0 ? "<" : order == 0 ? "=" : ">"));
         }
         if (leftValue != null) {
-            return create(MIRRORED.getOrDefault(operator, operator), right, left);
+            return create(mirror(operator), right, left);
         }
         if (rightValue instanceof LocalDateTime timestamp && Casts.isCast(left)) {
             Optional<Expression> narrowed = narrowTimestampComparison(operator, left, timestamp);

@@ -121,7 +121,12 @@ public sealed interface Relation {
      *
      * @param template the DuckDB SQL of the whole call with its OVER clause, with placeholders for the operands
      */
-    record WindowCall(Column output, String template, List<Expression> operands) {}
+    record WindowCall(Column output, String template, List<Expression> operands) {
+        /** Returns whether it repeats each row for the elements of a list, whatever the other rows are. */
+        public boolean isExpansion() {
+            return template.startsWith("unnest(");
+        }
+    }
 
     /** Adds window function columns. */
     record Window(Relation input, List<WindowCall> calls) implements Relation {}

@@ -55,7 +55,8 @@ public final class ColumnPruner {
                                 Lists.filter(aggregate.calls(), call -> required.contains(call.output()))),
                         Set.of());
             case Window window -> {
-                List<WindowCall> calls = Lists.filter(window.calls(), call -> required.contains(call.output()));
+                List<WindowCall> calls =
+                        Lists.filter(window.calls(), call -> call.isExpansion() || required.contains(call.output()));
                 yield calls.isEmpty()
                         ? prune(window.input(), required)
                         : pruneInputs(new Window(window.input(), calls), required);
