@@ -22,6 +22,7 @@ public sealed interface RowPlan {
                 case Filter filter -> filter.conjuncts().stream();
                 case Join join -> join.conjuncts().stream();
                 case Aggregate aggregate -> aggregate.definition().streamExpressions();
+                case Limit limit -> limit.keys().stream().map(SortKey::value);
             }));
         }
     }
@@ -61,6 +62,12 @@ public sealed interface RowPlan {
      */
     record Aggregate(RowPlan input, AggregateDefinition definition, List<Column> outputs) implements RowPlan {}
 
+    /** An item of ORDER BY. */
+    record SortKey(Expression value, boolean isDescending, boolean isNullsFirst) {}
+
+    /** The first rowCount rows by some keys, in any order. */
+    record Limit(RowPlan input, List<SortKey> keys, long rowCount) implements RowPlan {}
+
     /** Returns a column of a plan. */
     static Column createColumn(int number, String copiedName, SqlType type) {
         return new Column(number + "." + copiedName, type);
@@ -69,6 +76,25 @@ public sealed interface RowPlan {
     /** Returns the table column that a column of a plan copies, or a name for one that it does not. */
     static Column getCopiedColumn(Column column) {
         return new Column(column.name().substring(column.name().indexOf('.') + 1), column.type());
+    }
+
+    /** Returns the columns of this operator's rows. */
+    default List<Column> listOutputs() {
+        return switch (this) {
+            case Input input -> input.outputs();
+            case Filter filter -> filter.input().listOutputs();
+            case Join join ->
+                Stream.of(
+                                join.left().listOutputs(),
+                                join.kind() == JoinKind.MARK
+                                        ? List.<Column>of()
+                                        : join.right().listOutputs(),
+                                List.of(join.isMatched()))
+                        .flatMap(List::stream)
+                        .toList();
+            case Aggregate aggregate -> aggregate.outputs();
+            case Limit limit -> limit.input().listOutputs();
+        };
     }
 
     /** Returns this operator and all below it. */
@@ -81,6 +107,7 @@ public sealed interface RowPlan {
                     case Join join ->
                         Stream.concat(join.left().streamNodes(), join.right().streamNodes());
                     case Aggregate aggregate -> aggregate.input().streamNodes();
+                    case Limit limit -> limit.input().streamNodes();
                 });
     }
 }

@@ -168,7 +168,17 @@ public final class CachedBlock implements Block {
 
     @Override
     public int @Nullable [] findFewRows(String name, ValueSet values) {
-        return stored == null ? null : stored.block().findIndexedRows(name, values, MAX_INDEXED_SHARE);
+        if (stored == null) {
+            return null;
+        }
+        ColumnForm numbers = new ColumnForm(name, null, null);
+        if (isDecoded(numbers) && getColumn(numbers).hasRuns()) {
+            return getColumn(numbers).findRows(values, getRowCount());
+        }
+        int[] rows = stored.block().findIndexedRows(name, values, MAX_INDEXED_SHARE);
+        return (rows == null && stored.block().hasRuns(name))
+                ? getColumn(numbers).findRows(values, getRowCount())
+                : rows;
     }
 
     /** Like {@link #findRows(String, ValueSet)}, but it uses a cached form of the column, and the index of that. */
@@ -178,7 +188,7 @@ public final class CachedBlock implements Block {
         }
         PackedColumn column = getColumn(form);
         int[] rows = caches.getIndexes().findRows(column, values);
-        rows = rows != null ? rows : findFewRows(form.name(), values);
+        rows = rows != null ? rows : stored.block().findIndexedRows(form.name(), values, MAX_INDEXED_SHARE);
         return rows != null ? rows : column.findRows(values, getRowCount());
     }
 

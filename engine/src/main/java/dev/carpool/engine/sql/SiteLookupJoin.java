@@ -1,11 +1,9 @@
 package dev.carpool.engine.sql;
 
-import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.RowPlan;
-import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
@@ -17,12 +15,11 @@ import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.engine.compute.FragmentEvaluator.RowInput;
 import dev.carpool.engine.scan.ComputeContext;
-import dev.carpool.engine.scan.ScanSource;
-import dev.carpool.storage.columnar.Aggregation;
 import dev.carpool.storage.columnar.Block;
 import dev.carpool.storage.columnar.BlockLayout;
 import dev.carpool.storage.columnar.ConcatenatedBlock;
 import dev.carpool.storage.columnar.RowPlanExecutor;
+import dev.carpool.storage.columnar.RowSource;
 import dev.carpool.storage.columnar.UnsupportedAggregationException;
 import dev.carpool.transport.codec.ColumnBatch;
 import java.util.ArrayList;
@@ -75,27 +72,17 @@ final class SiteLookupJoin {
     /** Returns one site's aggregate rows, or throws {@link UnsupportedAggregationException}. */
     List<ColumnBatch> aggregateSite(RowInput input, List<ColumnBatch> preaggregatedRows) {
         BlockLayout layout = new BlockLayout(storedColumns, Set.of(), null);
-        Aggregation aggregation = executor.planRollup(rollup).start();
-        aggregation.add(
-                executor.executePlan(
-                        plan,
-                        input.siteId(),
-                        name -> ConcatenatedBlock.concatenate(
+        return executor.aggregatePlan(
+                rollup,
+                plan,
+                input.siteId(),
+                name -> name.equals(INPUT_NAME)
+                        ? RowSource.of(ConcatenatedBlock.concatenate(
                                 input.siteId(),
-                                name.equals(INPUT_NAME)
-                                        ? preaggregatedRows.stream()
-                                                .<Block>map(batch -> layout.createBlock(input.siteId(), batch))
-                                                .toList()
-                                        : listBlocks(input, name))),
-                IntRanges.ALL);
-        return aggregation.finish();
-    }
-
-    private List<Block> listBlocks(RowInput input, String table) {
-        ScanSource.StoredRows rows = new ScanSource.StoredRows(context, new Source.Table(table));
-        return rows.findPatchedSplits(rows.listBlocks(input.siteId(), input.getRows(table))).stream()
-                .map(split -> split.block().get().retainDates(split.dates()))
-                .toList();
+                                preaggregatedRows.stream()
+                                        .<Block>map(batch -> layout.createBlock(input.siteId(), batch))
+                                        .toList()))
+                        : SiteQueryScan.openTable(context, input, name));
     }
 
     /** Joins the table of lookups with one key. */

@@ -74,8 +74,10 @@ public final class SqlEvaluator {
         List<ColumnBatch> aggregateRows = null;
         try {
             aggregateRows = queryScans
-                    .computeIfAbsent(fragment, _ -> Optional.ofNullable(SiteQueryScan.find(context, fragment)))
-                    .map(scan -> scan.aggregateSite(input, cancellationCheck))
+                    .computeIfAbsent(
+                            fragment,
+                            _ -> Optional.ofNullable(SiteQueryScan.find(context, fragment, cancellationCheck)))
+                    .map(scan -> scan.aggregateSite(input))
                     .orElse(null);
         } catch (UnsupportedAggregationException e) {
             LOG.debug("A site-local query runs in DuckDB: {}", e.getMessage());

@@ -5,10 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.config.Settings;
 import dev.carpool.engine.compute.TestingReads.Read;
+import dev.carpool.engine.compute.TestingSites.SiteTable;
 import dev.carpool.engine.memory.MemoryPool;
+import dev.carpool.engine.scan.CachedBlock;
+import dev.carpool.engine.scan.ComputeCaches;
+import dev.carpool.storage.columnar.PackedColumn;
+import dev.carpool.storage.columnar.ValueSet;
+import dev.carpool.storage.segment.Segment;
+import dev.carpool.transport.codec.ColumnVector;
 import java.util.List;
 import java.util.Random;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -32,7 +40,22 @@ class SiteQueryScanTest {
             "SELECT visits, count(*) FROM (SELECT count(DISTINCT receipt) AS visits FROM sales a WHERE a.? GROUP BY site_id, customer) b GROUP BY 1",
             "SELECT product, sum(amount), min(quantity) FROM sales s JOIN stock k USING (site_id, product) WHERE on_hand <= 1 AND s.? GROUP BY 1",
             "SELECT k.aisle, count(k.site_id), sum(s.amount), max(k.on_hand) FROM sales s LEFT JOIN stock k USING (site_id, product) WHERE s.? GROUP BY 1",
-            "SELECT count(*) FROM stock k WHERE NOT EXISTS (SELECT FROM sales s WHERE s.site_id = k.site_id AND s.product = k.product AND s.?)");
+            "SELECT count(*) FROM stock k WHERE NOT EXISTS (SELECT FROM sales s WHERE s.site_id = k.site_id AND s.product = k.product AND s.?)",
+            "SELECT b.product, count(*) FROM sales a JOIN sales b ON %s WHERE a.day >= DATE '2024-11-20' AND a.? GROUP BY 1",
+            "SELECT a.channel, count(*) FROM sales a WHERE a.day IS NULL AND NOT EXISTS (SELECT FROM sales b WHERE %s AND b.day < DATE '2024-11-05' AND b.?) GROUP BY 1",
+            "SELECT b.promotion, count(*) FROM sales a JOIN sales b ON %s AND b.day = a.day AND b.channel = a.channel WHERE b.? GROUP BY 1",
+            "SELECT b.day, count(*) FROM sales a JOIN sales b ON b.site_id = a.site_id AND b.customer = a.customer AND b.sold_at = a.sold_at WHERE a.? GROUP BY 1",
+            "SELECT k.aisle, count(s.line), count(*) FROM stock k LEFT JOIN sales s ON s.site_id = k.site_id AND s.product = k.product AND s.? GROUP BY 1",
+            "SELECT channel, count(*) FROM sales a WHERE a.? AND amount * 2 > (SELECT sum(b.discount) FROM sales b WHERE %s AND b.?) GROUP BY 1",
+            "SELECT (SELECT count(*) + 1 FROM sales b WHERE %s AND b.?), count(*) FROM sales a WHERE a.? GROUP BY 1",
+            "SELECT sum(amount) FROM sales a WHERE quantity = (SELECT max(b.quantity) FROM sales b WHERE %s AND b.line = a.product)",
+            "SELECT site_id, receipt, sold_at, amount FROM sales a WHERE a.? ORDER BY sold_at DESC LIMIT 7",
+            "SELECT customer, channel, discount FROM sales a WHERE a.? ORDER BY customer NULLS FIRST, channel DESC NULLS LAST LIMIT 30 OFFSET 5",
+            "SELECT category, promotion FROM sales a LEFT JOIN products USING (product) WHERE a.? ORDER BY 1, 2 DESC LIMIT 40",
+            "SELECT receipt, day FROM sales a WHERE day > DATE '2024-11-01' ORDER BY amount - discount DESC NULLS LAST LIMIT 3",
+            "SELECT receipt, promotion FROM sales a ORDER BY promotion DESC LIMIT 1",
+            "SELECT site_id, receipt, sum(amount), min(day) FROM sales a WHERE a.? GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 5",
+            "SELECT a.line, b.amount FROM sales a JOIN sales b ON %s WHERE a.? ORDER BY b.amount LIMIT 9");
 
     private static final List<String> CONDITIONS = List.of(
             "product = 37",
@@ -41,11 +64,13 @@ class SiteQueryScanTest {
             "promotion IS NOT NULL",
             "channel = 'ch1'",
             "customer IS NULL",
+            "customer = 5000000035",
+            "customer IN (3, 1000000007, 82000000574)",
             "product = 99",
             "promotion NOT IN (41, 42, 43, 44, 45, 46, 47, 48, 49, 50, 51, 52, 53, 54, 55, 56, 57, 60)");
 
     private final Random random = new Random(Long.getLong("carpool.seed", 1));
-    private final TestingReads reads = new TestingReads(random);
+    private TestingReads reads = new TestingReads(random);
 
     @AfterEach
     void close() {
@@ -65,6 +90,49 @@ class SiteQueryScanTest {
         reads.replaceEvaluator(new MemoryPool(1 << 20), Settings.EMPTY, TaskSizes.DEFAULT);
 
         assertTemplatesMatchSql(2);
+    }
+
+    /** Only larger blocks are narrowed by the keys of a join, and yield several batches of pairs. */
+    @Test
+    void queriesMatchSqlOnLargeBlocks() {
+        reads.close();
+        reads = new TestingReads(new TestingSites(random, 40_000));
+        assertTemplatesMatchSql(1);
+        assertThat(reads.countSqlScans()).isZero();
+    }
+
+    /** Site 1's receipts grow with the date, and its second segment starts on 2024-11-05. */
+    @Test
+    void joinReadsOnlyTheBlocksWithTheReceiptsOfItsDatedSide() {
+        String sql = "SELECT count(*) FROM sales a JOIN sales b ON %s WHERE a.day = DATE '2024-11-25'"
+                .formatted(SAME_RECEIPT);
+        TestingSites.Snapshot snapshot = reads.sites.advance();
+        double initialCount = reads.countScannedRows("segment");
+        reads.assertMatchesSql(new Read(sql, reads.compileFragment(sql), IntRanges.of(1), IntRanges.ALL), snapshot);
+        assertThat(reads.countScannedRows("segment") - initialCount)
+                .isBetween(1.0, reads.sites.database.queryLong("SELECT count(*) FROM sales WHERE site_id = 1") * 0.6);
+    }
+
+    @Test
+    void valuesOfAColumnInRunsAreFoundWithoutAnIndex() {
+        reads.close();
+        reads = new TestingReads(new TestingSites(random, 10_000));
+        Segment segment = reads.sites
+                .advance()
+                .rows()
+                .get(new SiteTable(1, "sales"))
+                .segments()
+                .getFirst();
+        CachedBlock block = CachedBlock.listBlocks(
+                        new ComputeCaches(new MemoryPool(64 << 20), true), 1, segment, IntRanges.ALL, false)
+                .getFirst();
+        long[] customers = PackedColumn.toNumbers(
+                segment.readBlock(0, List.of("customer")).columns().getFirst());
+        assertThat(block.findFewRows("customer", ValueSet.of(ColumnVector.Longs.of(1_000_000_007, 5_000_000_035L))))
+                .isNotEmpty()
+                .isEqualTo(IntStream.range(0, customers.length)
+                        .filter(row -> customers[row] == 1_000_000_007 || customers[row] == 5_000_000_035L)
+                        .toArray());
     }
 
     private void assertTemplatesMatchSql(int roundCount) {

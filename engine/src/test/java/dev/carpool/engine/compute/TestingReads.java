@@ -50,7 +50,11 @@ final class TestingReads implements AutoCloseable {
     record Read(String sql, AggregateDefinition fragment, IntRanges siteIds, IntRanges dates) {}
 
     TestingReads(Random random) {
-        sites = new TestingSites(random);
+        this(new TestingSites(random));
+    }
+
+    TestingReads(TestingSites sites) {
+        this.sites = sites;
         wideSharedAggregates = List.of(
                 compileFragment(
                         "SELECT day, product, channel, promotion, sum(amount), sum(quantity), sum(discount) FROM sales GROUP BY 1, 2, 3, 4"),

@@ -60,6 +60,7 @@ final class TestingSites implements AutoCloseable {
     private final Random random;
     private final Map<SiteTable, List<Segment>> segments = new HashMap<>();
     private final Map<String, Long> changeVersions = new HashMap<>();
+    private final int spreadReceiptCount;
     private long version;
     private int receiptCount;
 
@@ -81,14 +82,20 @@ final class TestingSites implements AutoCloseable {
     }
 
     TestingSites(Random random) {
+        this(random, 1000);
+    }
+
+    /** {@code spreadReceiptCount} receipts are spread over the held dates. */
+    TestingSites(Random random, int spreadReceiptCount) {
         this.random = random;
+        this.spreadReceiptCount = spreadReceiptCount;
         database.run(PostgresFunctions::install);
         database.execute(SCHEMA + """
                 INSERT INTO sites SELECT range, 'r' || range % 2 FROM range(1, 5);
                 INSERT INTO suppliers SELECT range, nullif('c' || range % 3, 'c2') FROM range(5);
                 INSERT INTO products SELECT range, nullif('k' || range % 7, 'k0'), range % 6, range * 0.37 FROM range(38);
                 INSERT INTO stock SELECT a.range, b.range, hash(a.range, b.range) % 4, b.range % 2 FROM range(1, 5) a, range(35) b;""");
-        insertReceipts(1000, 0, HELD_DATE_COUNT);
+        insertReceipts(spreadReceiptCount, 0, HELD_DATE_COUNT);
         // A view by date is cached only if it has several rows for each aggregate row.
         insertReceipts(2400, 29, 4);
         database.execute("UPDATE sales SET day = NULL WHERE day = DATE '1970-01-01' + " + FIRST_DATE);
@@ -236,7 +243,7 @@ final class TestingSites implements AutoCloseable {
     private void insertReceipts(int count, int firstDay, int dayCount) {
         database.execute("""
                 INSERT INTO sales
-                SELECT site_id, receipt // 4 + site_id %% 2 * 1000 * (day - DATE '2024-01-01'), day,
+                SELECT site_id, receipt // 4 + site_id %% 2 * %6$d * (day - DATE '2024-01-01'), day,
                      day + to_seconds(CAST(h %% 86400 AS INTEGER)),
                     CASE WHEN h %% 3 > 0 THEN (h %% 83) * 1000000007 END, nullif('ch' || h %% 4, 'ch3'), product,
                     CASE WHEN product %% 5 = 0 THEN product + week(day) END, quantity, quantity * (product + 1) * 1.25,
@@ -247,7 +254,8 @@ final class TestingSites implements AutoCloseable {
                     SELECT *, 1 + receipt %% 4 AS site_id, hash(receipt, %1$d) AS h, hash(h + line) AS g, g %% 40 * (g // 40 %% 2) + g // 80 %% 2 AS product,
                         CASE WHEN g %% 31 = 0 THEN -1 WHEN g %% 11 = 0 THEN g %% 1000 / 1000 ELSE 1 END AS quantity,
                         DATE '1970-01-01' + CAST(%4$d + h // 9 %% %5$d AS INTEGER) AS day
-                    FROM range(%2$d, %2$d + %3$d) r(receipt), range(9) l(line) WHERE line <= h %% 9)""".formatted(random.nextInt(), receiptCount, count, FIRST_DATE + firstDay, dayCount));
+                    FROM range(%2$d, %2$d + %3$d) r(receipt), range(9) l(line) WHERE line <= h %% 9)""".formatted(
+                        random.nextInt(), receiptCount, count, FIRST_DATE + firstDay, dayCount, spreadReceiptCount));
         receiptCount += count;
     }
 

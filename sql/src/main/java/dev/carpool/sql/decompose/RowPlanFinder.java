@@ -7,6 +7,7 @@ import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.core.expression.Expression.Lookup;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.sql.function.ExpressionFactory;
@@ -18,6 +19,7 @@ import dev.carpool.sql.plan.Relation.Join;
 import dev.carpool.sql.plan.Relation.JoinKind;
 import dev.carpool.sql.plan.Relation.Scan;
 import dev.carpool.sql.plan.Relation.ScanColumn;
+import dev.carpool.sql.plan.Relation.Sort;
 import dev.carpool.sql.rewrite.CaseBranch;
 import dev.carpool.sql.rewrite.Nullability;
 import dev.carpool.sql.rewrite.Predicates;
@@ -29,11 +31,12 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Translates a relation of filters, equijoins, subqueries with an equality, and groupings to a {@link RowPlan}. */
+/** Translates a relation of filters, equijoins, subqueries with an equality, groupings and limits to a {@link RowPlan}. */
 final class RowPlanFinder {
     private final Catalog catalog;
     private final Map<String, Map<Column, Expression>> fragmentKeys;
@@ -106,7 +109,10 @@ final class RowPlanFinder {
                         translateBlock(SelectBlock.of(join.right())),
                         Predicates.splitConjuncts(join.condition()),
                         null);
-            case Apply apply when apply.kind() != ApplyKind.SCALAR -> translateSubquery(apply, laterConjuncts);
+            case Apply apply when apply.kind() == ApplyKind.SCALAR -> translateScalarSubquery(apply, laterConjuncts);
+            case Apply apply -> translateSubquery(apply, laterConjuncts);
+            case Sort sort
+            when sort.limit() >= 0 && sort.offset() == 0 && fragmentKeys.isEmpty() -> translateLimit(sort);
             case Aggregate aggregate when Relations.isPlainGroupBy(aggregate) -> translateAggregate(aggregate);
             default -> null;
         };
@@ -153,16 +159,91 @@ final class RowPlanFinder {
         List<Expression> correlated = Predicates.extract(
                 ownConjuncts,
                 conjunct -> !Predicates.usesOnly(conjunct, subquery.base().getOutput()));
-        SelectBlock input = SelectBlock.of(apply.input());
         return translateJoin(
                 RowPlan.JoinKind.MARK,
-                apply.input() instanceof Apply
-                        ? translateOperator(apply.input(), laterConjuncts)
-                        : translateBlock(input),
+                translateOuterRows(apply, laterConjuncts),
                 translateBlock(new SelectBlock(
                         subquery.base(), Relations.toIdentity(subquery.base().getOutput()), ownConjuncts)),
                 Predicates.concat(correlated, subquery.getInlining().applyAll(comparisons)),
                 apply.output());
+    }
+
+    private @Nullable Translation translateOuterRows(Apply apply, List<Expression> laterConjuncts) {
+        return apply.input() instanceof Apply
+                ? translateOperator(apply.input(), laterConjuncts)
+                : translateBlock(SelectBlock.of(apply.input()));
+    }
+
+    /** Joins the groups of an aggregate by those of its columns that must equal the outer row's. */
+    private @Nullable Translation translateScalarSubquery(Apply apply, List<Expression> laterConjuncts) {
+        SelectBlock subquery = SelectBlock.of(apply.subquery());
+        if (!(subquery.base() instanceof Aggregate aggregate)
+                || !aggregate.groupingSets().equals(List.of(List.of()))
+                || !subquery.conjuncts().isEmpty()) {
+            return null;
+        }
+        SelectBlock rows = SelectBlock.of(aggregate.input());
+        List<Column> columns = rows.base().getOutput();
+        List<Expression> ownConjuncts = new ArrayList<>(rows.conjuncts());
+        List<Expression> correlated =
+                Predicates.extract(ownConjuncts, conjunct -> !Predicates.usesOnly(conjunct, columns));
+        List<Column> keys = new ArrayList<>();
+        for (Expression conjunct : correlated) {
+            List<Expression> operands = conjunct.getChildren().stream()
+                    .filter(operand -> Predicates.usesAny(operand, columns))
+                    .toList();
+            if (!conjunct.isCall("=")
+                    || operands.size() != 1
+                    || !(operands.getFirst() instanceof Column key)
+                    || !conjunct.getChildren().stream()
+                            .allMatch(operand ->
+                                    operand instanceof Column other && KeyQueries.haveSameKeyType(key, other))) {
+                return null;
+            }
+            keys.add(key);
+        }
+
+        Translation joined = translateJoin(
+                RowPlan.JoinKind.LEFT,
+                translateOuterRows(apply, laterConjuncts),
+                translateAggregate(Relations.createAggregate(
+                        Relations.createFilter(rows.base(), ownConjuncts),
+                        Relations.toIdentity(keys.stream().distinct().toList()),
+                        aggregate.calls().stream()
+                                .map(call -> Relations.mapOperands(call, rows.getInlining()))
+                                .toList())),
+                correlated,
+                null);
+        Expression value = subquery.assignments().getFirst().value();
+        if (joined == null || !joined.values().keySet().containsAll(Relations.getColumns(List.of(value)))) {
+            return null;
+        }
+        Map<Column, Expression> values = new HashMap<>(joined.values());
+        aggregate.calls().stream()
+                .filter(call -> call.name().equals("count"))
+                .forEach(call -> values.compute(
+                        call.output(),
+                        (_, count) -> ExpressionFactory.coalesce(List.of(
+                                Objects.requireNonNull(count),
+                                new Literal("0", call.output().type())))));
+        values.put(apply.output(), Substitution.of(values).apply(value));
+        return new Translation(joined.plan(), joined.columns(), values);
+    }
+
+    private @Nullable Translation translateLimit(Sort sort) {
+        Translation input = translateBlock(SelectBlock.of(sort.input()));
+        if (input == null
+                || !input.values()
+                        .keySet()
+                        .containsAll(Relations.getColumns(
+                                Relations.streamExpressions(sort).toList()))) {
+            return null;
+        }
+        List<RowPlan.SortKey> keys = sort.keys().stream()
+                .map(key -> new RowPlan.SortKey(
+                        input.getInlining().apply(key.value()), key.isDescending(), key.isNullsFirst()))
+                .toList();
+        return new Translation(new RowPlan.Limit(input.plan(), keys, sort.limit()), input.columns(), input.values());
     }
 
     /** {@code mark} is the relation's column for the result of a MARK join. */

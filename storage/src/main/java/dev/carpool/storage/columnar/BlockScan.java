@@ -99,7 +99,12 @@ abstract class BlockScan {
     }
 
     final void scanBlock(Block block, IntRanges dates) {
-        RowSelector selector = new RowSelector(plan);
+        scanBlock(block, dates, List.of());
+    }
+
+    /** It may omit the rows that fail one of optionalRestrictions. */
+    final void scanBlock(Block block, IntRanges dates, List<Restriction> optionalRestrictions) {
+        RowSelector selector = new RowSelector(plan, optionalRestrictions);
         Block narrowed = block.getDateRuns().countRows(dates) == 0 ? null : selector.narrowBlock(block, dates);
         selectedRows = selector.selectedRows;
         if (narrowed != null) {

@@ -1,82 +1,199 @@
 package dev.carpool.storage.columnar;
 
-import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.transport.codec.multiset.LongIndex;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
-/** The pairs of rows of two blocks whose keys are equal and not NULL, in the order of the left rows. */
+/** A hash table of one block's rows, which finds those whose keys equal another block's and are not NULL. It is not thread-safe. */
 final class HashJoin {
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
     private static final double MAX_COMBINED_KEY = 0x1p62;
 
-    int[] leftRows;
-    int[] rightRows;
-    private int pairCount;
+    /** The keys are their own slots if they are fewer than this, or than the slots of a hash table. */
+    private static final int MIN_DIRECT_SLOT_COUNT = 1 << 16;
 
-    /** Throws {@link UnsupportedAggregationException} if there are more than maxPairCount pairs. */
-    HashJoin(Block left, Block right, List<Column> leftKeys, List<Column> rightKeys, long maxPairCount) {
-        List<PackedColumn> leftColumns = new ArrayList<>();
-        List<PackedColumn> rightColumns = new ArrayList<>();
-        for (int index = 0; index < leftKeys.size(); index++) {
-            SqlType type = leftKeys.get(index).type();
-            ValueDictionary dictionary = ValueDictionary.isOrderedInteger(type) ? null : new ValueDictionary(type);
-            leftColumns.add(left.getColumn(new ColumnForm(leftKeys.get(index).name(), null, dictionary)));
-            rightColumns.add(right.getColumn(new ColumnForm(rightKeys.get(index).name(), null, dictionary)));
-        }
-        long[] probeKeys = new long[left.getRowCount()];
-        long[] buildKeys = new long[right.getRowCount()];
-        double keyCount = 1;
-        for (int index = 0; index < leftKeys.size(); index++) {
-            keyCount = appendDigit(leftColumns.get(index), probeKeys, rightColumns.get(index), buildKeys, keyCount);
-        }
-        leftRows = new int[probeKeys.length];
-        rightRows = new int[probeKeys.length];
-        findPairs(probeKeys, buildKeys, maxPairCount);
-        leftRows = Arrays.copyOf(leftRows, pairCount);
-        rightRows = Arrays.copyOf(rightRows, pairCount);
-    }
+    /** The rows and the gathered columns of this many pairs stay in a core's cache. */
+    private static final int MAX_BATCH_PAIRS = 32_768;
+
+    private final List<Digit> digits = new ArrayList<>();
+    private final long[] buildKeys;
+
+    /** Each slot has its first row plus 1, and each row the next one of its slot. */
+    private final int[] firstRows;
+
+    private final int[] nextRows;
+    private final long multiplier;
+    private final int shift;
 
     /**
-     * Appends one column to the combined keys, which are below keyCount, and returns their new bound. A key is negative
-     * once a column is NULL, or outside the range of the other block's column.
+     * One column of the combined keys. A key is negative once a column is NULL, or has a value that no built row has.
+     *
+     * @param dictionary null if the values are numbers
+     * @param numbering null unless the combined keys would overflow
      */
-    private static double appendDigit(
-            PackedColumn left, long[] leftKeys, PackedColumn right, long[] rightKeys, double keyCount) {
-        long minimum = Math.max(Math.max(left.minimum, right.minimum), PackedColumn.NULL + 1);
-        long maximum = Math.min(left.maximum, right.maximum);
-        long span = maximum - minimum;
-        long nullCode = left.dictionary == null ? -1 : left.dictionary.getNullCode();
-        LongIndex numbers = maximum >= minimum && (span < 0 || keyCount * ((double) span + 1) >= MAX_COMBINED_KEY)
-                ? new LongIndex()
-                : null;
-        LongIndex pairs = new LongIndex();
-        LongIndex prefixes = new LongIndex();
+    private record Digit(
+            @Nullable ValueDictionary dictionary,
+            long minimum,
+            long maximum,
+            @Nullable Numbering numbering) {}
+
+    /** Numbers the distinct combinations of a combined key and a further value. */
+    private record Numbering(LongIndex prefixes, LongIndex values, LongIndex pairs) {
+        long addPair(long prefix, long value) {
+            return pairs.add(LongIndex.toPairKey(prefixes.add(prefix), values.add(value)));
+        }
+
+        long findPair(long prefix, long value) {
+            int prefixIndex = prefixes.findIndex(prefix);
+            int valueIndex = values.findIndex(value);
+            return (prefixIndex | valueIndex) < 0 ? -1 : pairs.findIndex(LongIndex.toPairKey(prefixIndex, valueIndex));
+        }
+    }
+
+    HashJoin(Block build, List<Column> keys) {
+        buildKeys = new long[build.getRowCount()];
+        double keyCount = 1;
+        for (Column key : keys) {
+            ValueDictionary dictionary =
+                    ValueDictionary.isOrderedInteger(key.type()) ? null : new ValueDictionary(key.type());
+            PackedColumn column = build.getColumn(new ColumnForm(key.name(), null, dictionary));
+            long minimum = Math.max(column.minimum, PackedColumn.NULL + 1);
+            long maximum = Math.max(column.maximum, minimum);
+            long span = maximum - minimum;
+            Numbering numbering = (span < 0 || keyCount * ((double) span + 1) >= MAX_COMBINED_KEY)
+                    ? new Numbering(new LongIndex(), new LongIndex(), new LongIndex())
+                    : null;
+            digits.add(new Digit(dictionary, minimum, maximum, numbering));
+            appendDigit(digits.getLast(), column, buildKeys, true);
+            keyCount = numbering != null ? numbering.pairs().getSize() : keyCount * ((double) span + 1);
+        }
+
+        int hashedSlotCount = Integer.highestOneBit(buildKeys.length + 1) << 2;
+        boolean isDirect = keyCount <= Math.max(hashedSlotCount, MIN_DIRECT_SLOT_COUNT);
+        multiplier = isDirect ? 1 : HASH_MULTIPLIER;
+        shift = isDirect ? 0 : Long.numberOfLeadingZeros(hashedSlotCount - 1);
+        firstRows = new int[isDirect ? (int) keyCount + 1 : hashedSlotCount];
+        nextRows = new int[buildKeys.length];
+        for (int row = buildKeys.length - 1; row >= 0; row--) {
+            if (buildKeys[row] >= 0) {
+                int slot = getSlot(buildKeys[row]);
+                nextRows[row] = firstRows[slot];
+                firstRows[slot] = row + 1;
+            }
+        }
+    }
+
+    /** Passes on the probed and the built rows of all pairs, in non-empty batches and in the order of the probed rows. */
+    void findPairs(Block probe, List<Column> keys, BiConsumer<int[], int[]> output) {
+        long[] probeKeys = combineKeys(probe, keys);
+        int[] candidates = findCandidates(probeKeys);
+        int[] probeRows = new int[Math.min(probeKeys.length, MAX_BATCH_PAIRS)];
+        int[] buildRows = new int[probeRows.length];
+        int count = 0;
+        for (int row = 0; row < probeKeys.length; row++) {
+            for (int other = candidates[row] - 1; other >= 0; other = nextRows[other] - 1) {
+                if (buildKeys[other] != probeKeys[row]) {
+                    continue;
+                }
+                if (count == MAX_BATCH_PAIRS) {
+                    output.accept(probeRows.clone(), buildRows.clone());
+                    count = 0;
+                } else if (count == probeRows.length) {
+                    probeRows = Arrays.copyOf(probeRows, Math.min(2 * count, MAX_BATCH_PAIRS));
+                    buildRows = Arrays.copyOf(buildRows, probeRows.length);
+                }
+                probeRows[count] = row;
+                buildRows[count++] = other;
+            }
+        }
+        if (count > 0) {
+            output.accept(Arrays.copyOf(probeRows, count), Arrays.copyOf(buildRows, count));
+        }
+    }
+
+    /** Sets the mark of each probed row that has a partner. */
+    void markProbedRows(Block probe, List<Column> keys, boolean[] marks) {
+        long[] probeKeys = combineKeys(probe, keys);
+        int[] candidates = findCandidates(probeKeys);
+        for (int row = 0; row < probeKeys.length; row++) {
+            marks[row] = findPartner(candidates[row], probeKeys[row]) >= 0;
+        }
+    }
+
+    /** Sets the mark of each built row that has a partner. Only this method may have set any of them. */
+    void markBuiltRows(Block probe, List<Column> keys, boolean[] marks) {
+        long[] probeKeys = combineKeys(probe, keys);
+        int[] candidates = findCandidates(probeKeys);
+        for (int row = 0; row < probeKeys.length; row++) {
+            for (int other = findPartner(candidates[row], probeKeys[row]);
+                    other >= 0 && !marks[other];
+                    other = findPartner(nextRows[other], probeKeys[row])) {
+                marks[other] = true;
+            }
+        }
+    }
+
+    /** Returns the first row with a key in a chain that starts at the row candidate - 1, or -1. */
+    private int findPartner(int candidate, long key) {
+        int row = candidate - 1;
+        while (row >= 0 && buildKeys[row] != key) {
+            row = nextRows[row] - 1;
+        }
+        return row;
+    }
+
+    /** Loading all first candidates beforehand overlaps their cache misses. */
+    private int[] findCandidates(long[] keys) {
+        int[] candidates = new int[keys.length];
+        for (int row = 0; row < keys.length; row++) {
+            int isValid = (int) (~keys[row] >> 63);
+            candidates[row] = firstRows[getSlot(keys[row]) & isValid] & isValid;
+        }
+        return candidates;
+    }
+
+    private int getSlot(long key) {
+        return (int) ((key * multiplier) >>> shift);
+    }
+
+    private long[] combineKeys(Block probe, List<Column> keys) {
+        long[] combined = new long[probe.getRowCount()];
+        for (int index = 0; index < keys.size(); index++) {
+            Digit digit = digits.get(index);
+            appendDigit(
+                    digit,
+                    probe.getColumn(new ColumnForm(keys.get(index).name(), null, digit.dictionary())),
+                    combined,
+                    false);
+        }
+        return combined;
+    }
+
+    private static void appendDigit(Digit digit, PackedColumn column, long[] keys, boolean isBuilding) {
+        long nullCode = column.dictionary == null ? -1 : column.dictionary.getNullCode();
+        Numbering numbering = digit.numbering();
         long[] values = ScanCursor.borrowVector();
-        for (int side = 0; side < 2; side++) {
-            long[] keys = side == 0 ? leftKeys : rightKeys;
-            for (int start = 0; start < keys.length; start += values.length) {
-                int count = Math.min(values.length, keys.length - start);
-                (side == 0 ? left : right).readRange(start, count, values);
-                if (nullCode >= 0) {
-                    PackedColumn.replace(values, count, nullCode, PackedColumn.NULL);
-                }
-                if (numbers == null) {
-                    appendValues(values, count, minimum, maximum, keys, start);
-                }
-                // Keys that would overflow are numbered instead.
-                for (int index = 0; numbers != null && index < count; index++) {
-                    long key = keys[start + index];
-                    keys[start + index] = (key < 0 || values[index] == PackedColumn.NULL)
-                            ? -1
-                            : pairs.add(LongIndex.toPairKey(prefixes.add(key), numbers.add(values[index])));
-                }
+        for (int start = 0; start < keys.length; start += values.length) {
+            int count = Math.min(values.length, keys.length - start);
+            column.readRange(start, count, values);
+            if (nullCode >= 0) {
+                PackedColumn.replace(values, count, nullCode, PackedColumn.NULL);
+            }
+            if (numbering == null) {
+                appendValues(values, count, digit.minimum(), digit.maximum(), keys, start);
+            }
+            for (int index = 0; numbering != null && index < count; index++) {
+                long key = keys[start + index];
+                keys[start + index] = (key < 0 || values[index] == PackedColumn.NULL)
+                        ? -1
+                        : isBuilding ? numbering.addPair(key, values[index]) : numbering.findPair(key, values[index]);
             }
         }
         ScanCursor.returnVector(values);
-        return numbers != null ? pairs.getSize() : maximum < minimum ? 1 : keyCount * ((double) span + 1);
     }
 
     private static void appendValues(long[] values, int count, long minimum, long maximum, long[] keys, int start) {
@@ -86,43 +203,5 @@ final class HashJoin {
             long isOutside = Flags.isLess(values[index], minimum) | Flags.isLess(maximum, values[index]);
             keys[start + index] = (key * radix + values[index] - minimum) | -isOutside | (key >> 63);
         }
-    }
-
-    private void findPairs(long[] probeKeys, long[] buildKeys, long maxPairCount) {
-        // Each slot has its last row plus 1, and each row the previous one of its slot.
-        int[] lastRows = new int[Integer.highestOneBit(buildKeys.length + 1) << 2];
-        int[] previousRows = new int[buildKeys.length];
-        int shift = Long.numberOfLeadingZeros(lastRows.length - 1);
-        for (int row = 0; row < buildKeys.length; row++) {
-            if (buildKeys[row] >= 0) {
-                int slot = (int) ((buildKeys[row] * HASH_MULTIPLIER) >>> shift);
-                previousRows[row] = lastRows[slot];
-                lastRows[slot] = row + 1;
-            }
-        }
-        // Loading all first candidates beforehand overlaps their cache misses.
-        int[] candidates = new int[probeKeys.length];
-        for (int row = 0; row < probeKeys.length; row++) {
-            candidates[row] = lastRows[(int) ((probeKeys[row] * HASH_MULTIPLIER) >>> shift)];
-        }
-        for (int row = 0; row < probeKeys.length; row++) {
-            for (int other = candidates[row] - 1; other >= 0; other = previousRows[other] - 1) {
-                if (buildKeys[other] == probeKeys[row]) {
-                    addPair(row, other, maxPairCount);
-                }
-            }
-        }
-    }
-
-    private void addPair(int leftRow, int rightRow, long maxPairCount) {
-        if (pairCount == leftRows.length) {
-            if (pairCount >= maxPairCount) {
-                throw new UnsupportedAggregationException("A join has too many rows: rowCount=" + pairCount);
-            }
-            leftRows = Arrays.copyOf(leftRows, (int) Math.min(2L * pairCount, maxPairCount));
-            rightRows = Arrays.copyOf(rightRows, leftRows.length);
-        }
-        leftRows[pairCount] = leftRow;
-        rightRows[pairCount++] = rightRow;
     }
 }

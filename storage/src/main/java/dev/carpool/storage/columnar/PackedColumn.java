@@ -181,6 +181,11 @@ public final class PackedColumn implements Sized {
         return dictionary;
     }
 
+    /** Returns whether there is one integer for each run of rows. */
+    public boolean hasRuns() {
+        return runs != null;
+    }
+
     /** Returns an equal column with one integer for each run of equal values, if the runs are long. */
     public PackedColumn packRuns() {
         long[] values = getStoredValues();

@@ -3,6 +3,7 @@ package dev.carpool.storage.columnar;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.AggregateRows;
+import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.RowPlan;
 import dev.carpool.core.aggregate.Source;
@@ -10,12 +11,12 @@ import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.transport.codec.ColumnBatch;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,26 +32,55 @@ public final class RowPlanExecutor {
 
     private final ColumnAggregator aggregator;
     private final @Nullable LookupTables tables;
+    private final IntConsumer onProgress;
     private final Map<Rollup, AggregationPlan> plans = new ConcurrentHashMap<>();
+    private final Map<List<Expression>, AggregationPlan> filters = new ConcurrentHashMap<>();
 
     /** {@code tables} is null only if nothing is looked up. */
     public RowPlanExecutor(ColumnAggregator aggregator, @Nullable LookupTables tables) {
-        this.aggregator = aggregator;
-        this.tables = tables;
+        this(aggregator, tables, _ -> {});
     }
 
-    /** Returns the most rows that an input or a join may have. */
+    /** {@code onProgress} is called before each batch with the number of input rows in it, and stops a plan by throwing. */
+    public RowPlanExecutor(ColumnAggregator aggregator, @Nullable LookupTables tables, IntConsumer onProgress) {
+        this.aggregator = aggregator;
+        this.tables = tables;
+        this.onProgress = onProgress;
+    }
+
+    /** Returns the most rows that an operator may hold. */
     public long getMaxRowCount() {
         return Math.min(aggregator.maxAggregationBytes / BYTES_PER_ROW, 1 << 27);
     }
 
-    /** Returns the undated rows of a plan. {@code inputs} returns all rows of a table. */
+    /** Returns the rows of a plan, whose dates mean nothing. {@code inputs} returns all rows of a table. */
     public Block executePlan(RowPlan plan, int siteId, Function<String, Block> inputs) {
-        return executeOperator(plan, siteId, inputs);
+        return new RowPlanRun(this, siteId, plan, inputs.andThen(RowSource::of)).collectRows();
     }
 
-    /** Returns the plan of a roll-up of the rows of {@link #executePlan}. */
-    public AggregationPlan planRollup(Rollup rollup) {
+    /** Returns the aggregate rows of a roll-up of a plan's rows. {@code inputs} returns the rows of a table. */
+    public List<ColumnBatch> aggregatePlan(
+            Rollup rollup, RowPlan plan, int siteId, Function<String, RowSource> inputs) {
+        Aggregation aggregation = planRollup(rollup).start();
+        new RowPlanRun(this, siteId, plan, inputs).run(rollup.predicate(), new RowPlanRun.Output() {
+            @Override
+            public void addBatch(JoinedBlock batch) {
+                aggregation.add(batch, IntRanges.ALL);
+            }
+
+            @Override
+            public void finishPartition(Set<Column> keys) {
+                if (rollup.terms().stream()
+                        .allMatch(term -> term.kind() != Measure.Kind.COUNT_DISTINCT
+                                || term.arguments().stream().anyMatch(keys::contains))) {
+                    aggregation.clearDistinctValues();
+                }
+            }
+        });
+        return aggregation.finish();
+    }
+
+    private AggregationPlan planRollup(Rollup rollup) {
         return plans.computeIfAbsent(rollup, _ -> {
             List<Column> columns = Stream.of(
                             rollup.streamExpressions().flatMap(Expressions::streamColumns),
@@ -64,11 +94,11 @@ public final class RowPlanExecutor {
         });
     }
 
-    /** Returns the ascending rows on some dates for which all conjuncts are true. */
-    public int[] filterRows(Block block, List<Expression> conjuncts, IntRanges dates) {
-        RowFilter filter =
-                new RowFilter(planAggregation(new AggregateDefinition(NO_SOURCE, conjuncts, List.of(), List.of())));
-        filter.scanBlock(block, dates);
+    /** Returns the ascending rows on some dates for which all conjuncts are true. It may omit those that fail a restriction. */
+    int[] filterRows(Block block, List<Expression> conjuncts, IntRanges dates, List<Restriction> restrictions) {
+        RowFilter filter = new RowFilter(filters.computeIfAbsent(
+                conjuncts, _ -> planAggregation(new AggregateDefinition(NO_SOURCE, conjuncts, List.of(), List.of()))));
+        filter.scanBlock(block, dates, restrictions);
         return filter.getRows();
     }
 
@@ -83,83 +113,17 @@ public final class RowPlanExecutor {
                         .toList());
     }
 
-    private AggregationPlan planAggregation(AggregateDefinition definition) {
+    AggregationPlan planAggregation(AggregateDefinition definition) {
         return planRollup(Rollup.fromRows(definition, null));
     }
 
-    private JoinedBlock executeOperator(RowPlan plan, int siteId, Function<String, Block> inputs) {
-        return switch (plan) {
-            case RowPlan.Input input -> {
-                Block block = inputs.apply(input.table());
-                if (block.getRowCount() > getMaxRowCount()) {
-                    throw new UnsupportedAggregationException(
-                            "An input has too many rows: rowCount=" + block.getRowCount());
-                }
-                yield JoinedBlock.renameColumns(siteId, block, input.storedNames(), input.outputs());
-            }
-            case RowPlan.Filter filter -> {
-                JoinedBlock rows = executeOperator(filter.input(), siteId, inputs);
-                int[] accepted = filterRows(rows, filter.conjuncts(), IntRanges.ALL);
-                yield accepted.length == rows.getRowCount() ? rows : rows.selectRows(accepted);
-            }
-            case RowPlan.Join join ->
-                joinRows(
-                        join,
-                        executeOperator(join.left(), siteId, inputs),
-                        executeOperator(join.right(), siteId, inputs));
-            case RowPlan.Aggregate aggregate -> {
-                AggregationPlan grouping = planAggregation(aggregate.definition());
-                Aggregation aggregation = grouping.start();
-                aggregation.add(executeOperator(aggregate.input(), siteId, inputs), IntRanges.ALL);
-                ColumnBlock groups = aggregation.finishBlock(1);
-                if (groups.getRowCount() == 0 && aggregate.definition().keys().isEmpty()) {
-                    throw new UnsupportedAggregationException("An aggregate without keys has no input");
-                }
-                yield JoinedBlock.renameColumns(siteId, groups, grouping.outputNames, aggregate.outputs());
-            }
-        };
+    void reportProgress(int inputRowCount) {
+        onProgress.accept(inputRowCount);
     }
 
-    private JoinedBlock joinRows(RowPlan.Join join, JoinedBlock left, JoinedBlock right) {
-        HashJoin pairs = new HashJoin(left, right, join.leftKeys(), join.rightKeys(), getMaxRowCount());
-        int[] leftRows = pairs.leftRows;
-        int[] rightRows = pairs.rightRows;
-        if (!join.conjuncts().isEmpty()) {
-            int[] accepted = filterRows(
-                    left.selectRows(leftRows).addColumns(right.selectRows(rightRows)), join.conjuncts(), IntRanges.ALL);
-            leftRows = new JoinedBlock.RowList(leftRows).selectRows(accepted);
-            rightRows = new JoinedBlock.RowList(rightRows).selectRows(accepted);
+    void verifyRowCount(long heldRowCount) {
+        if (heldRowCount > getMaxRowCount()) {
+            throw new UnsupportedAggregationException("An operator holds too many rows: rowCount=" + heldRowCount);
         }
-        if (join.kind() == RowPlan.JoinKind.INNER) {
-            return left.selectRows(leftRows).addColumns(right.selectRows(rightRows));
-        }
-        long[] marks = new long[left.getRowCount()];
-        int[] partners = new int[marks.length];
-        Arrays.fill(partners, -1);
-        int matchedCount = 0;
-        for (int pair = 0; pair < leftRows.length; pair++) {
-            matchedCount += (int) (1 - marks[leftRows[pair]]);
-            marks[leftRows[pair]] = 1;
-            partners[leftRows[pair]] = rightRows[pair];
-        }
-        JoinedBlock marked = left.addColumns(JoinedBlock.renameColumns(
-                left.getSiteId(),
-                ColumnBlock.pack(left.getSiteId(), marks.length, List.of(""), List.of(marks.clone()), _ -> null, -1),
-                List.of(""),
-                List.of(join.isMatched())));
-        if (join.kind() == RowPlan.JoinKind.MARK) {
-            return marked;
-        }
-        if (matchedCount == leftRows.length) {
-            return marked.addColumns(right.selectRows(partners));
-        }
-        int[] unmatchedRows =
-                IntStream.range(0, marks.length).filter(row -> marks[row] == 0).toArray();
-        return marked.selectRows(IntStream.concat(Arrays.stream(leftRows), Arrays.stream(unmatchedRows))
-                        .toArray())
-                .addColumns(right.selectRows(IntStream.concat(
-                                Arrays.stream(rightRows),
-                                Arrays.stream(unmatchedRows).map(_ -> -1))
-                        .toArray()));
     }
 }

@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Narrows a block to the few rows that can pass a plan's filters, so that a scan decodes and reads no others. */
@@ -23,24 +24,28 @@ final class RowSelector {
     private static final int MIN_ROWS = 4096;
 
     private final AggregationPlan plan;
+    private final List<Restriction> restrictions;
 
     /** The source's row for each row of the narrowed block; null if that has all rows. */
     int @Nullable [] selectedRows;
 
-    RowSelector(AggregationPlan plan) {
+    RowSelector(AggregationPlan plan, List<Restriction> furtherRestrictions) {
         this.plan = plan;
+        restrictions = furtherRestrictions.isEmpty()
+                ? plan.steps.restrictions()
+                : Stream.concat(plan.steps.restrictions().stream(), furtherRestrictions.stream())
+                        .toList();
     }
 
     /** Returns a block that has all accepted rows on some dates, or null if there are none. */
     @Nullable
     Block narrowBlock(Block block, IntRanges dates) {
-        List<Restriction> restrictions = plan.steps.restrictions();
         for (Restriction restriction : restrictions) {
             if (!restriction.mayMatch(block)) {
                 return null;
             }
         }
-        if (block.getRowCount() < MIN_ROWS || plan.rollup.predicate().isEmpty()) {
+        if (block.getRowCount() < MIN_ROWS || (plan.rollup.predicate().isEmpty() && restrictions.isEmpty())) {
             return block;
         }
         for (Restriction restriction : restrictions) {

@@ -3,7 +3,6 @@ package dev.carpool.storage.columnar;
 import dev.carpool.transport.codec.ColumnVector;
 import java.math.BigInteger;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
@@ -15,7 +14,12 @@ import org.jspecify.annotations.Nullable;
 
 /** An immutable set of the values of a column. It matches identical values, and never NULL. */
 public final class ValueSet {
+    private static final int MIN_BITMAP_BITS = 1 << 12;
     private static final int MAX_BITMAP_BITS = 1 << 22;
+
+    /** The size of a bitmap in which several offsets share a bit. */
+    private static final int BITS_PER_NUMBER = 64;
+
     private static final Pattern INTEGER = Pattern.compile("0|-?[1-9]\\d{0,18}");
 
     /** The inclusive bounds of ascending, disjoint ranges of integers. */
@@ -28,8 +32,8 @@ public final class ValueSet {
 
     private final boolean isText;
 
-    /** A bit for each integer from the least to the greatest, once a scan has needed it. */
-    private volatile @Nullable BitSet bitmap;
+    /** The bit of each integer's offset from the least, modulo the size, once a scan has needed it. */
+    private volatile long @Nullable [] bitmap;
 
     /** The blocks of a scan share their dictionary. */
     private volatile @Nullable Codes lastCodes;
@@ -54,8 +58,25 @@ public final class ValueSet {
                 texts.add(Objects.requireNonNull(strings.get(row)));
             }
         }
-        long[] sorted = numbers.build().sorted().distinct().toArray();
+        long[] sorted = sortDistinct(numbers.build().toArray());
         return new ValueSet(sorted, sorted, texts, values instanceof ColumnVector.Texts);
+    }
+
+    /** Returns some integers of a column of numbers, and may modify the array. */
+    static ValueSet ofNumbers(long[] numbers) {
+        long[] sorted = sortDistinct(numbers);
+        return new ValueSet(sorted, sorted, Set.of(), false);
+    }
+
+    private static long[] sortDistinct(long[] numbers) {
+        Arrays.sort(numbers);
+        int count = 0;
+        for (long number : numbers) {
+            if (count == 0 || number != numbers[count - 1]) {
+                numbers[count++] = number;
+            }
+        }
+        return Arrays.copyOf(numbers, count);
     }
 
     /** Returns the integers from minimum to maximum, inclusive. */
@@ -104,7 +125,10 @@ public final class ValueSet {
     /** Returns the integers that stand for these values in a column: its codes, or its numbers if dictionary is null. */
     public ValueSet toIntegers(@Nullable ValueDictionary dictionary, ValueBounds bounds) {
         if (dictionary == null) {
-            return intersect(range(Math.max(bounds.minimum(), PackedColumn.NULL + 1), bounds.maximum()));
+            long least = Math.max(bounds.minimum(), PackedColumn.NULL + 1);
+            return (minima.length > 0 && minima[0] >= least && maxima[minima.length - 1] <= bounds.maximum())
+                    ? this
+                    : intersect(range(least, bounds.maximum()));
         }
         Codes known = lastCodes;
         int codeCount = dictionary.size();
@@ -154,18 +178,16 @@ public final class ValueSet {
             return;
         }
         long span = maxima[minima.length - 1] - least;
-        BitSet bits = (minima.length > 1 && Long.compareUnsigned(span, MAX_BITMAP_BITS) < 0) ? getBitmap() : null;
-        boolean isMatch = false;
+        long[] words = minima.length == 1 ? null : getBitmap();
+        int mask = words == null ? 0 : words.length - 1;
+        boolean isExact = words == null || Long.compareUnsigned(span, (long) Long.SIZE * words.length) < 0;
         for (int index = 0; index < count; index++) {
             long offset = values[index] - least;
-            if (Long.compareUnsigned(offset, span) <= 0) {
-                // A search is not repeated within a run of equal values.
-                isMatch = bits != null
-                        ? bits.get((int) offset)
-                        : (index > 0 && values[index] == values[index - 1]) ? isMatch : contains(values[index]);
-                if (isMatch) {
-                    output.accept(index);
-                }
+            // The bitmap comes first, since a branch on the bounds is often mispredicted.
+            if ((words == null || (words[(int) (offset >>> 6) & mask] >>> offset & 1) != 0)
+                    && Long.compareUnsigned(offset, span) <= 0
+                    && (isExact || contains(values[index]))) {
+                output.accept(index);
             }
         }
     }
@@ -178,16 +200,27 @@ public final class ValueSet {
         }
     }
 
-    private BitSet getBitmap() {
-        BitSet bits = bitmap;
-        if (bits == null) {
-            bits = new BitSet();
+    private long[] getBitmap() {
+        long[] words = bitmap;
+        if (words == null) {
+            double span = (double) maxima[minima.length - 1] - (double) minima[0];
+            double bitCount =
+                    span < MAX_BITMAP_BITS ? span : Math.min(BITS_PER_NUMBER * countNumbers(), MAX_BITMAP_BITS - 1);
+            words = new long[Math.max(MIN_BITMAP_BITS, Integer.highestOneBit((int) bitCount) << 1) / Long.SIZE];
             for (int range = 0; range < minima.length; range++) {
-                bits.set((int) (minima[range] - minima[0]), (int) (maxima[range] - minima[0]) + 1);
+                long width = maxima[range] - minima[range];
+                if (Long.compareUnsigned(width, (long) Long.SIZE * words.length) >= 0) {
+                    Arrays.fill(words, -1);
+                    break;
+                }
+                for (long step = 0; step <= width; step++) {
+                    long offset = minima[range] - minima[0] + step;
+                    words[(int) (offset >>> 6) & (words.length - 1)] |= 1L << offset;
+                }
             }
-            bitmap = bits;
+            bitmap = words;
         }
-        return bits;
+        return words;
     }
 
     private boolean contains(long number) {

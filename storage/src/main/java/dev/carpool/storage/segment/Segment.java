@@ -195,6 +195,13 @@ public final class Segment {
                         .findIndexedRows(values, name.equals(getClusterName()), maxShare);
     }
 
+    /** Returns whether a block stores one value for each run of a column's rows. */
+    boolean hasRuns(int blockIndex, String name) {
+        return !isVersion1()
+                && openColumn(header.blocks().get(blockIndex), getColumnIndex(name))
+                        .hasRuns();
+    }
+
     /** Returns a new segment with the same rows of some columns, which must include the date column. */
     public Segment selectColumns(List<String> names) {
         SegmentWriter writer = new SegmentWriter(

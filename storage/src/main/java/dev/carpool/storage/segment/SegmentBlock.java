@@ -50,6 +50,11 @@ public record SegmentBlock(int siteId, Segment segment, int blockIndex) implemen
         return segment.findRows(blockIndex, name, values);
     }
 
+    /** Returns whether a column has one value for each run of rows. */
+    public boolean hasRuns(String name) {
+        return segment.hasRuns(blockIndex, name);
+    }
+
     /** Returns null unless an index finds the rows, and decodes at most maxShare of the column for that. */
     public int @Nullable [] findIndexedRows(String name, ValueSet values, double maxShare) {
         return segment.findIndexedRows(blockIndex, name, values, maxShare);

@@ -40,6 +40,10 @@ final class StoredColumn {
                         : new PackedIntegers(page, PageCodec.HEADER_BYTES);
     }
 
+    boolean hasRuns() {
+        return runs != null;
+    }
+
     PackedColumn readColumn() {
         return readColumn(readDictionary());
     }

@@ -33,10 +33,16 @@ final class DefinitionCodec {
     private static final int LITERAL = 2;
     private static final int CALL = 3;
     private static final int LOOKUP = 4;
-    private static final List<Class<?>> PLAN_TYPES =
-            List.of(RowPlan.Input.class, RowPlan.Filter.class, RowPlan.Join.class, RowPlan.Aggregate.class);
+    private static final List<Class<?>> PLAN_TYPES = List.of(
+            RowPlan.Input.class,
+            RowPlan.Filter.class,
+            RowPlan.Join.class,
+            RowPlan.Aggregate.class,
+            RowPlan.Limit.class);
 
     private final InternTable<String> strings =
+            new InternTable<>(CAPACITY, WireWriter::writeString, WireReader::readString);
+    private final InternTable<String> sqlParts =
             new InternTable<>(CAPACITY, WireWriter::writeString, WireReader::readString);
     private final InternTable<List<String>> stringLists = InternTable.createForLists(CAPACITY, strings);
     private final InternTable<Map<String, List<String>>> columnMaps =
@@ -50,6 +56,8 @@ final class DefinitionCodec {
     private final InternTable<List<Expression>> expressionLists = InternTable.createForLists(CAPACITY, expressions);
     private final InternTable<List<Measure>> measureLists =
             InternTable.createForLists(CAPACITY, new InternTable<>(CAPACITY, this::writeMeasure, this::readMeasure));
+    private final InternTable<List<RowPlan.SortKey>> sortKeyLists =
+            InternTable.createForLists(CAPACITY, new InternTable<>(CAPACITY, this::writeSortKey, this::readSortKey));
     private final InternTable<RowPlan> plans = new InternTable<>(CAPACITY, this::writePlan, this::readPlan);
     private final InternTable<Source> sources = createCountedTable(
             this::writeSource,
@@ -131,7 +139,8 @@ final class DefinitionCodec {
         switch (source) {
             case Source.Table table -> strings.write(output, table.name());
             case Source.Derived derived -> {
-                output.writeString(derived.sql());
+                // Queries that differ in their literals share the text between them.
+                output.writeList(List.of(derived.sql().split("'", -1)), sqlParts::write);
                 output.writeList(derived.columns(), expressions::write);
                 writeColumnMap(output, derived.inputs());
                 output.writeList(Stream.ofNullable(derived.datedInput()).toList(), this::writeDatedInput);
@@ -146,7 +155,7 @@ final class DefinitionCodec {
         return input.readBoolean()
                 ? new Source.Table(strings.read(input))
                 : new Source.Derived(
-                        input.readString(),
+                        String.join("'", input.readList(sqlParts::read)),
                         input.readList(in -> (Column) expressions.read(in)),
                         readColumnMap(input),
                         input
@@ -209,6 +218,11 @@ final class DefinitionCodec {
                 writeDefinition(output, aggregate.definition());
                 expressionLists.write(output, List.copyOf(aggregate.outputs()));
             }
+            case RowPlan.Limit limit -> {
+                plans.write(output, limit.input());
+                sortKeyLists.write(output, limit.keys());
+                output.writeUnsigned(limit.rowCount());
+            }
         }
     }
 
@@ -225,8 +239,19 @@ final class DefinitionCodec {
                         readColumns(input),
                         expressionLists.read(input),
                         (Column) expressions.read(input));
-            default -> new RowPlan.Aggregate(plans.read(input), readDefinition(input), readColumns(input));
+            case 3 -> new RowPlan.Aggregate(plans.read(input), readDefinition(input), readColumns(input));
+            default -> new RowPlan.Limit(plans.read(input), sortKeyLists.read(input), input.readUnsigned());
         };
+    }
+
+    private void writeSortKey(WireWriter output, RowPlan.SortKey key) {
+        expressions.write(output, key.value());
+        output.writeBoolean(key.isDescending());
+        output.writeBoolean(key.isNullsFirst());
+    }
+
+    private RowPlan.SortKey readSortKey(WireReader input) {
+        return new RowPlan.SortKey(expressions.read(input), input.readBoolean(), input.readBoolean());
     }
 
     private List<Column> readColumns(WireReader input) {

@@ -8,6 +8,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Measure;
+import dev.carpool.core.aggregate.RowPlan;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression.Call;
@@ -91,6 +92,49 @@ class RequestCodecTest {
             assertThatThrownBy(() -> new RequestCodec().decode(truncated))
                     .hasFieldOrPropertyWithValue("code", ErrorCode.PROTOCOL_VIOLATION);
         }
+    }
+
+    @Test
+    void derivedSourceWithAnotherLiteralCostsFewBytesAndKeepsItsPlan() {
+        int byteCount = 0;
+        for (String amount : List.of("1", "2")) {
+            RowPlan input = new RowPlan.Filter(
+                    new RowPlan.Input("sales", List.of("amount"), List.of(AMOUNT)),
+                    List.of(new Call(
+                            ">",
+                            "({0} > {1})",
+                            List.of(AMOUNT, new Literal(amount, AMOUNT.type())),
+                            SqlType.BOOLEAN,
+                            false)));
+            RowPlan.Query query = new RowPlan.Query(
+                    new RowPlan.Limit(input, List.of(new RowPlan.SortKey(AMOUNT, true, false)), 300), List.of(AMOUNT));
+            Source source = new Source.Derived(
+                    "SELECT amount%s FROM sales WHERE amount > '%s' LIMIT 300".formatted(" ".repeat(500), amount),
+                    List.of(AMOUNT),
+                    Map.of("sales", List.of("amount")),
+                    null,
+                    300,
+                    new Source.Structure(null, List.of(), query));
+            SiteRequest fetch = new SiteRequest.Fetch(
+                    new TransferKey(
+                            new AggregateDefinition(source, List.of(), List.of(AMOUNT), List.of()),
+                            IntRanges.ALL,
+                            0,
+                            VERSION,
+                            new ReferenceStamp(VERSION - 5, List.of())),
+                    List.of(VERSION));
+            byte[] bytes = encoder.encode(List.of(fetch));
+            byteCount = bytes.length;
+
+            SiteRequest.Fetch decoded =
+                    (SiteRequest.Fetch) decoder.decode(bytes).getFirst();
+            assertThat(decoded).isEqualTo(fetch);
+            assertThat(((Source.Derived) decoded.key().definition().source())
+                            .structure()
+                            .query())
+                    .isEqualTo(query);
+        }
+        assertThat(byteCount).isLessThan(80);
     }
 
     private static SiteRequest createFetch(int bound, long version) {

@@ -1,0 +1,198 @@
+package dev.carpool.storage.columnar;
+
+import dev.carpool.core.aggregate.AggregateRows;
+import dev.carpool.core.aggregate.RowPlan;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.expression.Expressions;
+import dev.carpool.transport.codec.ColumnVector;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the first rows of a {@link RowPlan.Limit}'s order. It evaluates a key only for rows that tie on the earlier ones. It is not thread-safe. */
+final class TopRows {
+    private static final int MIN_BUFFER_SIZE = 1024;
+
+    private final RowPlanExecutor executor;
+    private final int siteId;
+    private final List<Column> outputs;
+    private final List<RowPlan.SortKey> keys;
+    private final long maxRowCount;
+    private final List<JoinedBlock> batches = new ArrayList<>();
+    private long rowCount;
+
+    /** No row with a greater rank of the first key is among the first. Null until that is known, and for a key of text. */
+    private @Nullable Long maxRank;
+
+    TopRows(RowPlanExecutor executor, int siteId, RowPlan.Limit limit) {
+        this.executor = executor;
+        this.siteId = siteId;
+        outputs = limit.listOutputs();
+        keys = limit.keys().stream()
+                .filter(key -> !Expressions.streamColumns(key.value()).allMatch(AggregateRows.SITE::equals))
+                .toList();
+        maxRowCount = limit.rowCount();
+    }
+
+    void addBatch(JoinedBlock batch) {
+        JoinedBlock candidates = maxRank == null ? batch : selectCandidates(batch, maxRank);
+        if (candidates.getRowCount() > 0) {
+            batches.add(candidates);
+            rowCount += candidates.getRowCount();
+        }
+        if (rowCount / 2 > maxRowCount) {
+            removeExcessRows();
+        }
+        executor.verifyRowCount(rowCount);
+    }
+
+    /** Returns the first rows, in any order. */
+    JoinedBlock finish() {
+        if (rowCount > maxRowCount) {
+            removeExcessRows();
+        }
+        return JoinedBlock.concatenate(siteId, batches, outputs);
+    }
+
+    private JoinedBlock selectCandidates(JoinedBlock batch, long bound) {
+        RowPlan.SortKey key = keys.getFirst();
+        ValueBounds bounds = key.value() instanceof Column column ? batch.findBounds(column.name()) : null;
+        if (bounds != null
+                && toRank(bounds.minimum(), key) > bound
+                && toRank(bounds.maximum(), key) > bound
+                && (!bounds.hasNulls() || toRank(PackedColumn.NULL, key) > bound)) {
+            return batch.selectRows(new int[0]);
+        }
+        long[] ranks = computeRanks(batch, key);
+        return batch.selectRows(IntStream.range(0, ranks.length)
+                .filter(row -> ranks[row] <= bound)
+                .toArray());
+    }
+
+    private void removeExcessRows() {
+        int[] rows = findFirstRows(JoinedBlock.concatenate(siteId, batches, outputs));
+        int index = 0;
+        int start = 0;
+        for (int batch = 0; batch < batches.size(); batch++) {
+            int offset = start;
+            int firstIndex = index;
+            start += batches.get(batch).getRowCount();
+            while (index < rows.length && rows[index] < start) {
+                index++;
+            }
+            batches.set(
+                    batch,
+                    batches.get(batch)
+                            .selectRows(Arrays.stream(rows, firstIndex, index)
+                                    .map(row -> row - offset)
+                                    .toArray()));
+        }
+        batches.removeIf(batch -> batch.getRowCount() == 0);
+        rowCount = rows.length;
+    }
+
+    /** Returns maxRowCount ascending rows of a block that has more. */
+    private int[] findFirstRows(JoinedBlock block) {
+        IntStream.Builder firstRows = IntStream.builder();
+        int[] tiedRows = IntStream.range(0, block.getRowCount()).toArray();
+        int missingCount = (int) maxRowCount;
+        for (int index = 0; index < keys.size() && missingCount > 0 && tiedRows.length > missingCount; index++) {
+            long[] ranks = computeRanks(block.retainRows(tiedRows), keys.get(index));
+            long bound = findSmallest(ranks, missingCount);
+            if (index == 0
+                    && ValueDictionary.isOrderedInteger(keys.getFirst().value().type())) {
+                maxRank = bound;
+            }
+            int tiedCount = 0;
+            for (int position = 0; position < ranks.length; position++) {
+                if (ranks[position] < bound) {
+                    firstRows.add(tiedRows[position]);
+                    missingCount--;
+                } else if (ranks[position] == bound) {
+                    tiedRows[tiedCount++] = tiedRows[position];
+                }
+            }
+            tiedRows = Arrays.copyOf(tiedRows, tiedCount);
+        }
+        Arrays.stream(tiedRows, 0, missingCount).forEach(firstRows);
+        return firstRows.build().sorted().toArray();
+    }
+
+    /** Returns the greatest of the count smallest values. */
+    private static long findSmallest(long[] values, int count) {
+        long[] buffer = new long[Math.min(values.length, 2 * count + MIN_BUFFER_SIZE)];
+        System.arraycopy(values, 0, buffer, 0, buffer.length);
+        Arrays.sort(buffer);
+        int size = count;
+        for (int index = buffer.length; index < values.length; index++) {
+            if (values[index] < buffer[count - 1]) {
+                buffer[size++] = values[index];
+                if (size == buffer.length) {
+                    Arrays.sort(buffer);
+                    size = count;
+                }
+            }
+        }
+        Arrays.sort(buffer, 0, size);
+        return buffer[count - 1];
+    }
+
+    /** Returns integers that ascend in the key's order. Those of text are comparable only within one result. */
+    private long[] computeRanks(JoinedBlock block, RowPlan.SortKey key) {
+        long[] ranks = readIntegers(block, key);
+        for (int row = 0; row < ranks.length; row++) {
+            ranks[row] = toRank(ranks[row], key);
+        }
+        return ranks;
+    }
+
+    /** NULL is the least integer and its own negation, and subtracting 1 turns it into the greatest. */
+    private static long toRank(long value, RowPlan.SortKey key) {
+        return (key.isDescending() ? -value : value) - (key.isNullsFirst() ? 0 : 1);
+    }
+
+    private long[] readIntegers(JoinedBlock block, RowPlan.SortKey key) {
+        SqlType type = key.value().type();
+        boolean isNumber = ValueDictionary.isOrderedInteger(type);
+        if (isNumber && key.value() instanceof Column column) {
+            long[] values = new long[block.getRowCount()];
+            block.getColumn(new ColumnForm(column.name(), null, null)).readRange(0, values.length, values);
+            return values;
+        }
+        long[] values = null;
+        if (isNumber || type.equals(SqlType.TEXT)) {
+            ColumnVector vector =
+                    executor.projectRows(block, List.of(key.value())).columns().getFirst();
+            values = isNumber ? PackedColumn.toNumbers(vector) : rankTexts((ColumnVector.Texts) vector);
+        }
+        if (values == null) {
+            throw new UnsupportedAggregationException("Cannot sort by key=" + Expressions.toSql(key.value()));
+        }
+        return values;
+    }
+
+    /** DuckDB compares the bytes of UTF-8. */
+    private static long[] rankTexts(ColumnVector.Texts texts) {
+        List<@Nullable String> values =
+                IntStream.range(0, texts.size()).mapToObj(texts::get).toList();
+        Comparator<String> order =
+                Comparator.comparing(text -> text.getBytes(StandardCharsets.UTF_8), Arrays::compareUnsigned);
+        Map<String, Long> ranks = new HashMap<>();
+        values.stream()
+                .filter(Objects::nonNull)
+                .distinct()
+                .sorted(order)
+                .forEachOrdered(text -> ranks.put(text, (long) ranks.size()));
+        return values.stream()
+                .mapToLong(text -> ranks.getOrDefault(text, PackedColumn.NULL))
+                .toArray();
+    }
+}
