@@ -163,6 +163,11 @@ public final class AggregateFormat {
         return layout.convertBlock(periodRows, periodNames);
     }
 
+    /** The inverse of {@link ColumnBlock#toBatch} for the rows of a piece. */
+    public ColumnBlock createBlock(ColumnBatch rows) {
+        return layout.convertBlock(layout.createBlock(0, rows), layout.getNames());
+    }
+
     /** Returns the sum of some pieces, with one row for each key. A site's rows of a date are adjacent, so reads can skip them. */
     public ColumnBlock mergePieces(List<Revision.Piece> pieces) {
         Aggregation merge = startMerge();

@@ -99,6 +99,11 @@ public final class MaterializedAggregate implements Sized {
         return current.isEmpty() ? IntRanges.EMPTY : current.getFirst().dates();
     }
 
+    public @Nullable Revision findLatestRevision() {
+        List<Revision> current = revisions;
+        return current.isEmpty() ? null : current.getFirst();
+    }
+
     public String getTable() {
         return ((Source.Table) format.definition.source()).name();
     }
@@ -247,10 +252,15 @@ public final class MaterializedAggregate implements Sized {
         }
     }
 
+    /** Sets the rows of an aggregate that no other thread can change yet. */
+    public void setFirstRevision(Revision revision, double sizeRatio) {
+        rowsPerSourceRow = sizeRatio;
+        setRevisions(List.of(revision));
+    }
+
     private void mergeRevision(Revision built, double sizeRatio, LongFunction<Inputs> getInputs) {
         if (revisions.isEmpty()) {
-            rowsPerSourceRow = sizeRatio;
-            setRevisions(List.of(built));
+            setFirstRevision(built, sizeRatio);
             return;
         }
         // The parts count by their size, since a date with few rows has a far greater ratio.

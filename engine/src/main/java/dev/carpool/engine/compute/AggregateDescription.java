@@ -2,6 +2,10 @@ package dev.carpool.engine.compute;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.engine.scan.Shape;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What another replica of a shard needs to build the same materialized aggregate from its own rows.
@@ -17,4 +21,9 @@ public record AggregateDescription(
         IntRanges dates,
         double rowsPerSourceRow,
         double savedRows,
-        long idleMillis) {}
+        long idleMillis) {
+    /** {@code date} is the table's date column. */
+    public Shape getShape(@Nullable Column date) {
+        return new Shape(Set.copyOf(Shape.selectVariable(definition.keys(), date)), Set.copyOf(definition.measures()));
+    }
+}

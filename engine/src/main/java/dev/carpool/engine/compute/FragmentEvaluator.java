@@ -25,6 +25,7 @@ import dev.carpool.engine.scan.GroupedRows;
 import dev.carpool.engine.scan.ScanSource;
 import dev.carpool.engine.scan.Shape;
 import dev.carpool.engine.selection.AggregateBuilder;
+import dev.carpool.engine.selection.AggregateCheckpoints;
 import dev.carpool.engine.selection.SelectionLimits;
 import dev.carpool.engine.sql.Preaggregation;
 import dev.carpool.engine.sql.SqlEvaluator;
@@ -44,6 +45,7 @@ import dev.carpool.storage.segment.Segment;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -387,6 +389,12 @@ public final class FragmentEvaluator implements AutoCloseable {
     public void requestAggregates(ReplicaSource replicas, List<AggregateDescription> descriptions) {
         materialization.requestAggregates(
                 new ComputeContext(catalog, aggregator, caches, null), replicas, descriptions);
+    }
+
+    /** Starts to load the materialized aggregates that an earlier process has saved in a directory. Call it before any read. */
+    public AggregateCheckpoints openCheckpoints(ReplicaSource replicas, Path directory) {
+        return materialization.openCheckpoints(
+                new ComputeContext(catalog, aggregator, caches, null), replicas, directory);
     }
 
     /** Returns the heap that the materialized aggregates occupy, without the results of fragments. */

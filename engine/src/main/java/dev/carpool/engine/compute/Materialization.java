@@ -13,6 +13,7 @@ import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.engine.scan.ComputeContext;
 import dev.carpool.engine.scan.ScanSource;
 import dev.carpool.engine.selection.AggregateBuilder;
+import dev.carpool.engine.selection.AggregateCheckpoints;
 import dev.carpool.engine.selection.AggregateSelector;
 import dev.carpool.engine.selection.DeferredReads;
 import dev.carpool.engine.selection.MaterializedAggregates;
@@ -20,12 +21,14 @@ import dev.carpool.engine.table.SiteSnapshot;
 import dev.carpool.engine.table.TableReplica;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.segment.Segment;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,11 +46,22 @@ final class Materialization {
     private final Database database;
     private final AggregateBuilder builder;
 
+    private volatile @Nullable AggregateCheckpoints checkpoints;
+
     Materialization(Catalog catalog, Database database, MemoryPool memory, AggregateBuilder builder) {
         this.database = database;
         this.builder = builder;
         aggregates = new MaterializedAggregates(catalog, memory);
         selector = new AggregateSelector(aggregates, builder, builder.limits());
+    }
+
+    AggregateCheckpoints openCheckpoints(ComputeContext context, ReplicaSource replicas, Path directory) {
+        AggregateCheckpoints opened =
+                new AggregateCheckpoints(context.catalog(), aggregates, builder.workers(), directory);
+        checkpoints = opened;
+        opened.startLoading(table -> new Inputs(
+                new ScanSource.StoredRows(context, new Source.Table(table)), database, 0, Map.of(), replicas));
+        return opened;
     }
 
     /** Returns null if no aggregate can serve the request's rows of a table. */
@@ -60,6 +74,7 @@ final class Materialization {
                 || !AggregateFormat.isMaintainable(table, fragment.measures())) {
             return null;
         }
+        getCheckpoints().ifPresent(AggregateCheckpoints::awaitLoad);
         Map<Integer, SiteSnapshot> snapshots = new HashMap<>();
         Map<Integer, SiteRows> rowsBySite = new LinkedHashMap<>();
         long version = 0;
@@ -113,6 +128,7 @@ final class Materialization {
     }
 
     void advance(ComputeContext context, ReplicaSource replicas, long version) {
+        getCheckpoints().ifPresent(AggregateCheckpoints::awaitLoad);
         selector.recurrences.countVersion();
         long deadlineNanos = System.nanoTime() + MAX_MAINTENANCE_DELAY.toNanos();
         aggregates.advance(
@@ -120,6 +136,7 @@ final class Materialization {
                 table -> createInputs(new ScanSource.StoredRows(context, new Source.Table(table)), replicas, version),
                 builder.workers(),
                 () -> selector.awaitIdleWorkers(deadlineNanos));
+        getCheckpoints().ifPresent(opened -> requestAggregates(context, replicas, opened.takeSavedDescriptions()));
         deferredReads.takeReadable(version).forEach(selector::addPastRead);
         context.caches()
                 .setHeldSegments(IntRanges.unionAll(replicas.getShards()).stream()
@@ -140,6 +157,9 @@ final class Materialization {
 
     /** The largest aggregates are built first, since they may be the ancestors of the others. */
     void requestAggregates(ComputeContext context, ReplicaSource replicas, List<AggregateDescription> descriptions) {
+        if (getCheckpoints().filter(AggregateCheckpoints::isLoading).isPresent()) {
+            return;
+        }
         descriptions.stream()
                 .filter(description -> description.definition().isCurrent(context.catalog()))
                 .sorted(Comparator.comparingDouble(description -> -description.rowsPerSourceRow()))
@@ -155,8 +175,13 @@ final class Materialization {
     }
 
     void close() {
+        getCheckpoints().ifPresent(AggregateCheckpoints::close);
         selector.close();
         aggregates.clear();
+    }
+
+    private Optional<AggregateCheckpoints> getCheckpoints() {
+        return Optional.ofNullable(checkpoints);
     }
 
     private Inputs createInputs(ScanSource.StoredRows table, ReplicaSource replicas, long version) {

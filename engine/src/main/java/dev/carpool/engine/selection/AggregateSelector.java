@@ -6,7 +6,6 @@ import com.github.benmanes.caffeine.cache.Scheduler;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateRows;
-import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.engine.aggregate.GroupEstimator;
@@ -257,12 +256,9 @@ public final class AggregateSelector {
                         && aggregate.getSiteIds().equals(description.siteIds()))
                 .findFirst()
                 .orElse(null);
-        List<Expression> keys = description.definition().keys();
         Demand.Candidate candidate = new Demand.Candidate(
-                new Shape(
-                        Set.copyOf(Shape.selectVariable(keys, table.date())),
-                        Set.copyOf(description.definition().measures())),
-                keys.contains(AggregateRows.SITE),
+                description.getShape(table.date()),
+                description.definition().keys().contains(AggregateRows.SITE),
                 description.periodLength(),
                 description.rowsPerSourceRow());
         if (inputs.version() == 0 || !candidate.shape().canLookUp(table.context())) {

@@ -196,7 +196,7 @@ public final class MaterializedAggregates {
     }
 
     /** Returns the aggregates, starting with the one that saves most for each byte. */
-    private List<MaterializedAggregate> listByValue() {
+    List<MaterializedAggregate> listByValue() {
         Map<MaterializedAggregate, Double> values = streamAggregates()
                 .collect(Collectors.toMap(aggregate -> aggregate, MaterializedAggregates::getSavingsPerByte));
         return streamAggregates()

@@ -23,10 +23,16 @@ import dev.carpool.engine.scan.ComputeCaches;
 import dev.carpool.engine.scan.ComputeContext;
 import dev.carpool.engine.scan.ScanSource;
 import dev.carpool.engine.scan.Shape;
+import dev.carpool.engine.selection.AggregateCheckpoints;
 import dev.carpool.engine.selection.DeferredReads;
 import dev.carpool.engine.selection.SelectionLimits;
 import dev.carpool.engine.table.SiteSnapshot;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -35,11 +41,13 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -76,6 +84,9 @@ class MaterializedAggregateTest {
     private final TestingReplicas replicas = new TestingReplicas(reads.sites);
     private long incarnation = 1;
 
+    /** Runs after each round's changes. */
+    private Runnable afterRound = () -> {};
+
     @AfterEach
     void close() {
         reads.close();
@@ -89,6 +100,79 @@ class MaterializedAggregateTest {
 
         assertThat(reads.countScannedRows("summary")).isPositive();
         assertThat(reads.countScannedRows("correction")).isPositive();
+    }
+
+    /** Each round has a new evaluator, which loads what the one before has saved a version earlier. */
+    @Test
+    void savedAggregatesMatchSqlAfterRestarts(@TempDir Path directory) {
+        AtomicReference<AggregateCheckpoints> checkpoints = new AtomicReference<>(restart(directory));
+        List<Long> loadedBytes = new ArrayList<>();
+        afterRound = () -> {
+            reads.evaluator.materialization.selector.buildForHistory(() -> false);
+            save(checkpoints.get(), Long.MAX_VALUE);
+            changeReplicas();
+            checkpoints.set(restart(directory));
+            loadedBytes.add(reads.evaluator.getAggregateBytes());
+        };
+
+        runRounds(1);
+
+        assertThat(loadedBytes).allMatch(byteCount -> byteCount > 0);
+    }
+
+    @Test
+    void restartedEvaluatorReadsNoRowsAndAppendsOnlyTheChanges(@TempDir Path directory) throws IOException {
+        AggregateCheckpoints checkpoints = restart(directory);
+        materialize(BY_CATEGORY);
+        save(checkpoints, Long.MAX_VALUE);
+        List<Path> files = listFiles(directory);
+        double scannedCount = reads.countScannedRows("segment");
+
+        for (int product = 1; product <= 2; product++) {
+            reads.sites.moveProduct(product, "moved");
+            replicas.advance(ALL_SITES);
+            checkpoints = restart(directory);
+            assertMatchesSql(createRead(BY_CATEGORY, ALL_SITES), replicas.getVersion());
+            save(checkpoints, Long.MAX_VALUE);
+        }
+
+        assertThat(reads.countScannedRows("segment")).isEqualTo(scannedCount);
+        assertThat(listFiles(directory)).isEqualTo(files);
+        save(checkpoints, 100);
+        assertThat(listFiles(directory)).isEmpty();
+    }
+
+    /** Only an intact manifest tells which aggregates to build again. */
+    @ParameterizedTest
+    @ValueSource(strings = {"flipped chunks", "truncated chunks", "deleted chunks", "flipped json", "new incarnation"})
+    void unusableSavedAggregateIsNotRead(String event, @TempDir Path directory) throws IOException {
+        AggregateCheckpoints checkpoints = restart(directory);
+        materialize(BY_CATEGORY);
+        save(checkpoints, Long.MAX_VALUE);
+        replicas.advance(ALL_SITES);
+        if (event.equals("new incarnation")) {
+            replicas.copySite(2, 2);
+        }
+        for (Path file : listFiles(directory)) {
+            if (file.toString().endsWith(event.split(" ", 2)[1])) {
+                byte[] bytes = Files.readAllBytes(file);
+                bytes[bytes.length / 2] ^= (byte) (event.startsWith("flipped") ? 1 : 0);
+                Files.write(file, event.startsWith("truncated") ? Arrays.copyOf(bytes, bytes.length - 1) : bytes);
+                if (event.startsWith("deleted")) {
+                    Files.delete(file);
+                }
+            }
+        }
+
+        restart(directory);
+        reads.evaluator.advance(replicas, replicas.getVersion());
+        assertThat(reads.evaluator.describeAggregates(ALL_SITES))
+                .allMatch(aggregate -> aggregate.dates().isEmpty());
+        reads.evaluator.materialization.selector.buildForHistory(() -> false);
+
+        double scannedCount = reads.countScannedRows("segment");
+        assertMatchesSql(createRead(BY_CATEGORY, ALL_SITES), replicas.getVersion());
+        assertThat(reads.countScannedRows("segment") > scannedCount).isEqualTo(event.endsWith("json"));
     }
 
     @Test
@@ -371,6 +455,28 @@ class MaterializedAggregateTest {
                 new SelectionLimits(0, minResultRows, NEVER, 600, 2_000_000, false));
     }
 
+    private AggregateCheckpoints restart(Path directory) {
+        replaceEvaluator(256 << 20, TaskSizes.DEFAULT, NEVER);
+        AggregateCheckpoints checkpoints = reads.evaluator.openCheckpoints(replicas, directory);
+        checkpoints.awaitLoad();
+        return checkpoints;
+    }
+
+    private void save(AggregateCheckpoints checkpoints, long maxBytes) {
+        reads.evaluator.advance(replicas, replicas.getVersion());
+        try {
+            checkpoints.saveAggregates(maxBytes, () -> false);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static List<Path> listFiles(Path directory) throws IOException {
+        try (Stream<Path> files = Files.list(directory)) {
+            return files.sorted().toList();
+        }
+    }
+
     /** A read by day needs an aggregate by day, which serves all others. */
     private void materialize(String sql) {
         assertMatchesSql(createRead(sql.replace("SELECT", "SELECT day,") + ", 3", ALL_SITES), replicas.getVersion());
@@ -468,6 +574,7 @@ class MaterializedAggregateTest {
             calls.forEach(
                     call -> reads.assertMatchesSql(call.read(), replicas.getSnapshot(call.version()), results.next()));
             changeReplicas();
+            afterRound.run();
         }
     }
 

@@ -73,6 +73,11 @@ final class DiskBudget {
         return !hasRecentFailure() && (double) (heldBytes + byteCount) <= TARGET_SHARE * (double) limitBytes;
     }
 
+    /** Returns the bytes that are left below the target, and none while writes fail. */
+    long getSpareBytes() {
+        return hasSpaceForWrites() ? (long) (TARGET_SHARE * (double) limitBytes) - heldBytes : 0;
+    }
+
     void recordWriteFailure(IOException error) {
         if (!hasRecentFailure()) {
             LOG.warn(

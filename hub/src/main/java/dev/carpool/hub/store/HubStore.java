@@ -16,6 +16,7 @@ import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.Topology;
 import dev.carpool.engine.compute.FragmentEvaluator;
 import dev.carpool.engine.compute.WorkerPool;
+import dev.carpool.engine.selection.AggregateCheckpoints;
 import dev.carpool.hub.aggregate.AggregatePrefetcher;
 import dev.carpool.hub.aggregate.CheckpointReader;
 import dev.carpool.hub.aggregate.ReadGroups;
@@ -37,6 +38,7 @@ import dev.carpool.transport.rpc.RpcCaller;
 import dev.carpool.transport.rpc.RpcHandlers;
 import dev.carpool.transport.rpc.ValueReporter;
 import io.micrometer.core.instrument.Metrics;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -63,6 +65,7 @@ public final class HubStore implements AggregateStore, AutoCloseable {
     private static final Duration MATERIALIZATION_INTERVAL = Duration.ofSeconds(1);
     private static final Duration USE_REPORT_INTERVAL = Duration.ofSeconds(1);
     private static final Duration SAVE_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration AGGREGATE_SAVE_INTERVAL = Duration.ofSeconds(30);
     private static final Duration MAINTENANCE_INTERVAL = Duration.ofSeconds(5);
 
     private static final Duration PEER_START_TIMEOUT = Duration.ofSeconds(20);
@@ -184,6 +187,12 @@ public final class HubStore implements AggregateStore, AutoCloseable {
                     () -> store.resultMirror.repeatReads(store.sites.getBackgroundGate()::isOpen),
                     ResultMirror.INTERVAL,
                     () -> true);
+            AggregateCheckpoints savedAggregates = dependencies
+                    .evaluator()
+                    .openCheckpoints(
+                            store.sites.getReplicas(),
+                            config.dataDirectory().resolve(DIRECTORY_NAME).resolve("aggregates"));
+            store.scheduleTask(() -> store.saveAggregates(savedAggregates), AGGREGATE_SAVE_INTERVAL, () -> true);
             AggregateMirror mirror = new AggregateMirror(dependencies.evaluator(), store.sites.getReplicas());
             mirror.registerMethods(handlers.restrictTo(topology::isHub));
             store.scheduleTask(
@@ -373,6 +382,16 @@ public final class HubStore implements AggregateStore, AutoCloseable {
         return isRestarted && !services.clock().hasElapsed(startNanos, PEER_START_TIMEOUT)
                 ? IntRanges.ALL.subtract(roles.ownSites()).subtract(IntRanges.of(SiteLink.REFERENCE_SITE_ID))
                 : IntRanges.EMPTY;
+    }
+
+    /** The aggregates can be computed again, so they get only the space that the retained data leaves. */
+    private void saveAggregates(AggregateCheckpoints savedAggregates) {
+        try {
+            savedAggregates.saveAggregates(
+                    diskBudget.getSpareBytes(), () -> !sites.getBackgroundGate().isOpen());
+        } catch (IOException e) {
+            LOG.warn("Cannot save the materialized aggregates: {}", e.toString());
+        }
     }
 
     /** Computes the changes that the first reads of a version would otherwise wait for. */
