@@ -32,6 +32,7 @@ public final class SegmentScheduler implements AutoCloseable {
             DuckDbThreads.createBuilder("site-segments-").factory());
     private volatile Runnable round = () -> {};
     private volatile boolean isAwaitingImport;
+    private volatile boolean isRestarting;
 
     public SegmentScheduler(Database database, VersionedStore store, SiteSegments.Options options) {
         this.store = store;
@@ -57,16 +58,22 @@ public final class SegmentScheduler implements AutoCloseable {
         return segments;
     }
 
-    /** Runs a round once the import is confirmed, and then at intervals that are well within the history's retention. */
+    /**
+     * Runs a round once the import is confirmed, and then at intervals that are well within the history's retention. A site
+     * with commits skips afterRound during its first interval, since after a power loss other processes start on its cores.
+     */
     public void start(Duration historyRetention, Runnable beforeRound, Runnable afterRound) {
         round = () -> {
-            for (Runnable step : List.of(beforeRound, segments::runMaintenance, afterRound)) {
+            for (Runnable step : isRestarting
+                    ? List.of(beforeRound, segments::runMaintenance)
+                    : List.of(beforeRound, segments::runMaintenance, afterRound)) {
                 if (!timer.isShutdown()) {
                     runLogged(step);
                 }
             }
         };
         isAwaitingImport = store.getLatestCommitVersion() == VersionedStore.IMPORT_VERSION;
+        isRestarting = !isAwaitingImport;
         scheduleRounds(Math.clamp(historyRetention.toSeconds() / 4, 1, MAX_INTERVAL_SECONDS));
     }
 
@@ -92,7 +99,9 @@ public final class SegmentScheduler implements AutoCloseable {
         if (store.getVerifier().isProvisional()) {
             var _ = timer.schedule(() -> scheduleRounds(intervalSeconds), CONFIRMATION_POLL_MS, TimeUnit.MILLISECONDS);
         } else {
-            var _ = timer.scheduleWithFixedDelay(this::runRound, 0, intervalSeconds, TimeUnit.SECONDS);
+            timer.execute(this::runRound);
+            var _ = timer.scheduleWithFixedDelay(
+                    this::runPeriodicRound, intervalSeconds, intervalSeconds, TimeUnit.SECONDS);
         }
     }
 
@@ -100,6 +109,11 @@ public final class SegmentScheduler implements AutoCloseable {
         if (!timer.isShutdown() && !isRoundQueued.getAndSet(true)) {
             timer.execute(this::runRound);
         }
+    }
+
+    private void runPeriodicRound() {
+        isRestarting = false;
+        runRound();
     }
 
     private void runRound() {
