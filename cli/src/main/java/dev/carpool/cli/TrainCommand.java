@@ -29,7 +29,7 @@ import picocli.CommandLine.Command;
 final class TrainCommand implements Callable<Integer> {
     private static final ChainSpec CHAIN = new ChainSpec(1, 1, 400, 200, 50, ChainSpec.DEFAULT_END_DATE, 1);
     private static final WorkloadSpec WORKLOAD =
-            new WorkloadSpec(WorkloadSpec.Kind.MIXED, QueryTemplate.Group.STANDARD, 3600, 400, 1, 1);
+            new WorkloadSpec(WorkloadSpec.Kind.MIXED, QueryTemplate.Group.ALL, 3600, 400, 1, 1);
     private static final ReplayOptions REPLAY = new ReplayOptions(600, 0.1, 0, 0.01, Duration.ofMinutes(1), 1);
 
     @Override
@@ -46,7 +46,7 @@ final class TrainCommand implements Callable<Integer> {
                     1,
                     2,
                     null,
-                    Map.of("snapshot.interval_ms", "1000")));
+                    Map.of("snapshot.interval_ms", "1000", "site.preaggregate_min_rows", "0")));
             Runtime.getRuntime()
                     .addShutdownHook(new Thread(
                             () -> ProcessHandle.current().children().forEach(ProcessHandle::destroyForcibly)));
