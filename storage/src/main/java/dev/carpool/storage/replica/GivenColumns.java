@@ -7,8 +7,12 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Scheduler;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.ColumnSchema;
+import dev.carpool.core.catalog.SqlType;
+import dev.carpool.storage.ChunkIo;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.segment.ColumnBatches;
 import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
 import dev.carpool.transport.codec.Compression;
 import dev.carpool.transport.protocol.ReferenceProjection;
@@ -57,8 +61,11 @@ public final class GivenColumns {
         }
         String sql = "SELECT dense_rank() OVER (ORDER BY %s) FROM %s ORDER BY %s"
                 .formatted(sortKeys.getLast(), table.getSnapshotSql(version), String.join(", ", sortKeys));
-        List<Long> ranks = database.call(connection -> Database.query(connection, sql, row -> row.getLong(1)));
-        return ColumnVector.Longs.of(ranks.stream().mapToLong(Long::longValue).toArray());
+        List<ColumnBatch> batches = new ArrayList<>();
+        database.run(connection -> ChunkIo.exportBatches(connection, sql, List.of(SqlType.BIGINT), batches::add));
+        return batches.isEmpty()
+                ? ColumnVector.Longs.of()
+                : ColumnBatches.concatenate(batches).columns().getFirst();
     }
 
     /** Converts the chunks of the table's rows to ones for a site link. */

@@ -15,6 +15,8 @@ import dev.carpool.storage.version.RowInserts;
 import dev.carpool.storage.version.VersionedTable;
 import dev.carpool.storage.version.ZeroSigns;
 import dev.carpool.transport.codec.ChunkCodec;
+import dev.carpool.transport.codec.ColumnBatch;
+import dev.carpool.transport.codec.ColumnVector;
 import dev.carpool.transport.codec.Compression;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -24,7 +26,6 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.duckdb.DuckDBConnection;
 
@@ -40,6 +41,31 @@ public final class HistoryTable {
     private final long id;
     private final String nameSql;
     private final List<ColumnSchema> columns;
+
+    /** What some signed rows do. {@code hasDuplicates} is true if a weight is not 1 or -1. */
+    private record WeightSums(long insertionCount, long removalCount, boolean hasDuplicates) {
+        static WeightSums sumWeights(List<byte[]> chunks, long afterVersion) {
+            long insertionCount = 0;
+            long removalCount = 0;
+            boolean hasDuplicates = false;
+            for (byte[] chunk : chunks) {
+                ColumnBatch batch = ChunkCodec.decode(chunk);
+                ColumnVector.Longs versions =
+                        (ColumnVector.Longs) batch.columns().get(0);
+                ColumnVector.Longs weights =
+                        (ColumnVector.Longs) batch.columns().get(1);
+                for (int row = 0; row < batch.rowCount(); row++) {
+                    if (versions.get(row) > afterVersion) {
+                        long weight = weights.get(row);
+                        insertionCount += Math.max(0, weight);
+                        removalCount += Math.max(0, -weight);
+                        hasDuplicates |= Math.abs(weight) != 1;
+                    }
+                }
+            }
+            return new WeightSums(insertionCount, removalCount, hasDuplicates);
+        }
+    }
 
     /** Refers to a table that {@link HistorySchema} has created. */
     public HistoryTable(long id, List<ColumnSchema> columns) {
@@ -166,38 +192,37 @@ public final class HistoryTable {
 
     /** Applies the signed rows whose version is after {@code afterVersion}, in the caller's transaction. It holds one chunk at a time. */
     public void applyChanges(DuckDBConnection connection, List<byte[]> chunks, long afterVersion) throws SQLException {
-        if (chunks.isEmpty()) {
-            return;
-        }
-        List<ChunkScan.LazyBatch> batches = IntStream.range(0, chunks.size())
-                .mapToObj(index -> new ChunkScan.LazyBatch(
-                        List.of(),
-                        ChunkCodec.getRowCount(chunks.get(index)),
-                        () -> ChunkCodec.decode(chunks.get(index))))
+        WeightSums weights = WeightSums.sumWeights(chunks, afterVersion);
+        List<ChunkScan.LazyBatch> batches = chunks.stream()
+                .map(chunk -> new ChunkScan.LazyBatch(
+                        List.of(), ChunkCodec.getRowCount(chunk), () -> ChunkCodec.decode(chunk)))
                 .toList();
         try (ChunkScan scan = ChunkScan.openBatches(getSignedColumns(columns), batches)) {
-            String rowsSql =
-                    "(SELECT *, unnest(range(abs(\"$weight\"))) AS \"$copy\" FROM %s AS s WHERE \"$version\" > %d)"
-                            .formatted(scan.getRelationSql(), afterVersion);
-            RowInserts.insertRows(
-                    connection,
-                    nameSql,
-                    "SELECT \"$version\" AS \"$start\", %d AS \"$end\", %s FROM %s WHERE \"$weight\" > 0"
-                            .formatted(
-                                    Long.MAX_VALUE,
-                                    columns.stream()
-                                            .map(ZeroSigns::getInsertedSql)
-                                            .collect(Collectors.joining(", ")),
-                                    rowsSql));
+            String rowsSql = "(SELECT *%s FROM %s AS s WHERE \"$version\" > %d)"
+                    .formatted(
+                            weights.hasDuplicates() ? ", unnest(range(abs(\"$weight\"))) AS \"$copy\"" : "",
+                            scan.getRelationSql(),
+                            afterVersion);
+            if (weights.insertionCount() > 0) {
+                RowInserts.insertNonEmptyRows(
+                        connection,
+                        nameSql,
+                        "SELECT \"$version\" AS \"$start\", %d AS \"$end\", %s FROM %s WHERE \"$weight\" > 0"
+                                .formatted(
+                                        Long.MAX_VALUE,
+                                        columns.stream()
+                                                .map(ZeroSigns::getInsertedSql)
+                                                .collect(Collectors.joining(", ")),
+                                        rowsSql));
+            }
+            if (weights.removalCount() == 0) {
+                return;
+            }
             Database.execute(connection, """
                     CREATE TEMPORARY TABLE "$removals" AS SELECT "$version", %s AS "$hash", %s
                     FROM %s WHERE "$weight" < 0""".formatted(getHashSql(), getDigestsSql(columns), rowsSql));
         }
-        long removalCount = Database.query(connection, "SELECT count(*) FROM \"$removals\"", row -> row.getLong(1))
-                .getFirst();
-        if (removalCount > 0) {
-            applyRemovals(connection, removalCount);
-        }
+        applyRemovals(connection, weights.removalCount());
         Database.execute(connection, "DROP TABLE \"$removals\"");
     }
 

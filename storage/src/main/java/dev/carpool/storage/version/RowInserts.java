@@ -23,7 +23,13 @@ public final class RowInserts {
             throws SQLException {
         if (!Database.query(connection, "SELECT 1 FROM (%s) LIMIT 1".formatted(selectSql), _ -> true)
                 .isEmpty()) {
-            Database.execute(connection, "INSERT INTO %s BY NAME %s %s".formatted(tableSql, selectSql, orderBySql));
+            insertNonEmptyRows(connection, tableSql, selectSql + " " + orderBySql);
         }
+    }
+
+    /** Matches columns by name. The caller must know that {@code selectSql} has a row. */
+    public static void insertNonEmptyRows(Connection connection, String tableSql, String selectSql)
+            throws SQLException {
+        Database.execute(connection, "INSERT INTO %s BY NAME %s".formatted(tableSql, selectSql));
     }
 }
