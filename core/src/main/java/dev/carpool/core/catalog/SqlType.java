@@ -192,6 +192,18 @@ public record SqlType(
         return isInteger() || (kind == Kind.NUMERIC && scale != VARIABLE_SCALE);
     }
 
+    /** The generated method is slow until the optimizing compiler reaches it. */
+    @Override
+    public boolean equals(@Nullable Object object) {
+        return this == object
+                || (object instanceof SqlType other
+                        && kind == other.kind
+                        && precision == other.precision
+                        && scale == other.scale
+                        && elementKind == other.elementKind
+                        && Objects.equals(encodedType, other.encodedType));
+    }
+
     /** Equal in every JVM, unlike an enum's, because the planner chooses a query's merge hub by it. */
     @Override
     public int hashCode() {

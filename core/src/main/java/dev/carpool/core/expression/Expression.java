@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.carpool.core.catalog.SqlType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A typed scalar expression with PostgreSQL's semantics. Structural equality identifies identical expressions, so
  * the SQL compiler produces a canonical form.
+ *
+ * <p>The records implement equals and hashCode, since the generated ones are slow until the optimizing compiler reaches them.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "@")
 public sealed interface Expression {
@@ -33,11 +36,24 @@ public sealed interface Expression {
     default Expression mapChildren(UnaryOperator<Expression> mapper) {
         List<Expression> children = new ArrayList<>(getChildren());
         children.replaceAll(mapper);
+        if (areIdentical(children, getChildren())) {
+            return this;
+        }
         return switch (this) {
             case Column _, Literal _ -> this;
             case Call call -> new Call(call.name(), call.template(), children, call.type(), call.canFail());
             case Lookup lookup -> new Lookup(lookup.table(), lookup.column(), children, lookup.type());
         };
+    }
+
+    @SuppressWarnings("ReferenceEquality") // A structural comparison at each level would take quadratic time.
+    private static boolean areIdentical(List<Expression> left, List<Expression> right) {
+        for (int index = 0; index < left.size(); index++) {
+            if (left.get(index) != right.get(index)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** Returns this node and all of its descendants, parents first. */
@@ -55,10 +71,32 @@ public sealed interface Expression {
     }
 
     /** A column of the input relation. */
-    record Column(String name, SqlType type) implements Expression {}
+    record Column(String name, SqlType type) implements Expression {
+        @Override
+        public boolean equals(@Nullable Object object) {
+            return this == object
+                    || (object instanceof Column other && name.equals(other.name) && type.equals(other.type));
+        }
+
+        @Override
+        public int hashCode() {
+            return 31 * name.hashCode() + type.hashCode();
+        }
+    }
 
     /** A constant. DuckDB casts {@code text} to the type's representation; null is SQL NULL. */
-    record Literal(@Nullable String text, SqlType type) implements Expression {}
+    record Literal(@Nullable String text, SqlType type) implements Expression {
+        @Override
+        public boolean equals(@Nullable Object object) {
+            return this == object
+                    || (object instanceof Literal other && Objects.equals(text, other.text) && type.equals(other.type));
+        }
+
+        @Override
+        public int hashCode() {
+            return 31 * Objects.hashCode(text) + type.hashCode();
+        }
+    }
 
     /**
      * An operator, function, cast or CASE.
@@ -73,6 +111,25 @@ public sealed interface Expression {
         public Call {
             arguments = List.copyOf(arguments);
         }
+
+        @Override
+        public boolean equals(@Nullable Object object) {
+            return this == object
+                    || (object instanceof Call other
+                            && name.equals(other.name)
+                            && template.equals(other.template)
+                            && canFail == other.canFail
+                            && type.equals(other.type)
+                            && arguments.equals(other.arguments));
+        }
+
+        @Override
+        public int hashCode() {
+            return 31
+                            * (31 * (31 * (31 * name.hashCode() + template.hashCode()) + arguments.hashCode())
+                                    + type.hashCode())
+                    + Boolean.hashCode(canFail);
+        }
     }
 
     /**
@@ -83,6 +140,21 @@ public sealed interface Expression {
     record Lookup(String table, String column, List<Expression> key, SqlType type) implements Expression {
         public Lookup {
             key = List.copyOf(key);
+        }
+
+        @Override
+        public boolean equals(@Nullable Object object) {
+            return this == object
+                    || (object instanceof Lookup other
+                            && column.equals(other.column)
+                            && table.equals(other.table)
+                            && type.equals(other.type)
+                            && key.equals(other.key));
+        }
+
+        @Override
+        public int hashCode() {
+            return 31 * (31 * (31 * table.hashCode() + column.hashCode()) + key.hashCode()) + type.hashCode();
         }
     }
 }

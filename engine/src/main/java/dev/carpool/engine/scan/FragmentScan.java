@@ -40,7 +40,7 @@ public final class FragmentScan {
         boolean hasUniqueKeys = source.hasUniqueKeys(fragment);
         directPlan = source.plan(fragment, source.context().references());
         projection = hasUniqueKeys ? new ProjectedChunks(source, directPlan) : null;
-        changesPlan = (fragment.isAdditive() && !hasUniqueKeys) ? source.findChangesPlan(fragment) : null;
+        changesPlan = (fragment.isAdditive() && !hasUniqueKeys) ? findChangesPlan() : null;
         distinctCounts = fragment.measures().stream().filter(Shape::isDistinct).toList();
         // Whether the distinct counts of a shared aggregate add up follows from its definition, which the direct plan
         // has used.
@@ -110,6 +110,11 @@ public final class FragmentScan {
         }
         output.finishSite();
         return true;
+    }
+
+    /** The changes of a shared aggregate have the columns of its rows. */
+    private @Nullable AggregationPlan findChangesPlan() {
+        return source instanceof ScanSource.SharedAggregateRows ? directPlan : source.findChangesPlan(fragment);
     }
 
     private int estimateRowCost() {

@@ -49,12 +49,15 @@ record MadeUpScans(TableSchema schema, SegmentedTable table, TableStatistics sta
         List<Expression> predicate = new ArrayList<>();
         List<Expression> keys = new ArrayList<>();
         streamKeys(aggregate).forEach(key -> {
-            switch (random.nextInt(10)) {
+            switch (random.nextInt(13)) {
                 case 0 -> keys.add(key);
-                case 1, 2 -> keys.add(createHash(key, "CAST(hash({0}) % 30 AS VARCHAR)", SqlType.TEXT));
+                case 1 -> keys.add(createHash(key, "CAST(hash({0}) % 30 AS VARCHAR)", SqlType.TEXT));
+                case 2 -> keys.add(createHash(key, "('Name ' || nullif(hash({0}) % 200, 0))", SqlType.TEXT));
                 case 3 -> predicate.add(createTest(key, 9));
                 case 4 -> predicate.addAll(List.of(createTest(key, 2), createTest(key, 49)));
                 case 5 -> predicate.add(Expressions.isNotNull(key));
+                case 6 -> keys.add(createHash(key, "CAST(nullif(hash({0}) % 900, 0) AS INTEGER)", SqlType.INTEGER));
+                case 7 -> predicate.add(createTest(key, 200 + random.nextInt(50)));
                 default -> {}
             }
         });
@@ -68,11 +71,20 @@ record MadeUpScans(TableSchema schema, SegmentedTable table, TableStatistics sta
             measures.add(Measure.of(
                     Measure.Kind.COUNT_DISTINCT,
                     getColumn(statistics.determinant().getFirst())));
-        } else if (variant == 5) {
+        } else if (variant == 7 && !measures.isEmpty()) {
+            measures.add(new Measure(
+                    measures.getFirst().kind(),
+                    measures.getFirst().arguments(),
+                    streamKeys(aggregate)
+                            .limit(1)
+                            .map(key -> createTest(key, 2))
+                            .toList()));
+        } else if (variant == 5 || variant == 6) {
             List<ColumnSchema> columns = schema.columns().stream()
                     .filter(column -> !column.name().equals(schema.siteColumn()))
                     .toList();
-            keys.add(getColumn(columns.get(random.nextInt(columns.size())).name()));
+            random.ints(variant - 4, 0, columns.size())
+                    .forEach(index -> keys.add(getColumn(columns.get(index).name())));
             return createKey(predicate, keys, measures, chooseDates(1));
         }
         return createKey(predicate, keys, measures, chooseDates(MAX_SCANNED_ROW_COUNT >> random.nextInt(6)));

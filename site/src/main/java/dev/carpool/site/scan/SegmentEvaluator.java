@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ final class SegmentEvaluator {
     private final FragmentEvaluator evaluator;
     private final StepPlanner planner;
     private final int workerCount;
+    private final Executor stepExecutor;
     private final long sliceRowCount;
     private final long maxResultBytes;
 
@@ -50,6 +52,8 @@ final class SegmentEvaluator {
         this.evaluator = evaluator;
         this.workerCount = workerCount;
         this.maxResultBytes = maxResultBytes;
+        // With workerCount=1, the steps of a pass do not overlap, so a further thread would only add context switches.
+        stepExecutor = workerCount == 1 ? Runnable::run : Thread::startVirtualThread;
         sliceRowCount = memory.getCapacityBytes() / POOL_BYTES_PER_ROW;
         planner = new StepPlanner(evaluator, memory);
     }
@@ -233,7 +237,7 @@ final class SegmentEvaluator {
                 CompletableFuture<List<byte[]>> chunks = CompletableFuture.supplyAsync(
                         () -> evaluator.evaluate(
                                 step.request(), target.scan().input().isCancelled()),
-                        Thread::startVirtualThread);
+                        stepExecutor);
                 completions.add(() -> {
                     // A step reads the caller's snapshots, so it ends before the pass does, even after an error.
                     chunks.exceptionally(_ -> List.of()).join();

@@ -80,11 +80,19 @@ public final class Coarsenings {
     }
 
     public static Measure rewrite(Measure measure) {
-        return new Measure(measure.kind(), measure.arguments(), rewrite(measure.filter()));
+        return measure.filter().isEmpty()
+                ? measure
+                : new Measure(measure.kind(), measure.arguments(), rewrite(measure.filter()));
     }
 
     /** The keys and measures of the result may be in another order, and fewer. */
     public static AggregateDefinition rewrite(AggregateDefinition definition) {
+        if (definition.determinedKeys().isEmpty()
+                && definition
+                        .streamExpressions()
+                        .allMatch(expression -> rewrite(expression).equals(expression))) {
+            return definition;
+        }
         return new AggregateDefinition(
                 definition.source(),
                 rewrite(definition.predicate()),

@@ -37,6 +37,7 @@ final class HubSession {
     private static final Logger LOG = LoggerFactory.getLogger(HubSession.class);
     private static final long MAX_UNSENT_INLINE_BYTES = 1 << 20;
     private static final long MIN_INTERIM_CPU_MS = 200;
+    private static final int MIN_BACKLOG_REQUEST_COUNT = 32;
     private static final Duration PROJECTION_TIMEOUT = Duration.ofMinutes(10);
 
     private final RpcConnection connection;
@@ -62,8 +63,9 @@ final class HubSession {
         this.producer = producer;
         this.spool = spool;
         this.ledger = ledger;
-        this.deltaSender = new ReplySender(connection, Priority.CONTROL, false);
-        this.scanSender = new ReplySender(connection, Priority.DELTA, true);
+        this.deltaSender = new ReplySender(connection, Priority.CONTROL, false, () -> false);
+        this.scanSender = new ReplySender(
+                connection, Priority.DELTA, true, () -> pendingRequests.size() >= MIN_BACKLOG_REQUEST_COUNT);
     }
 
     boolean isIdleFor(Duration duration) {

@@ -28,10 +28,12 @@ import dev.carpool.storage.replica.HistoryTable;
 import dev.carpool.storage.version.ClosedVersion;
 import dev.carpool.storage.version.StoreReader;
 import dev.carpool.storage.version.VersionedStore;
+import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.Compression;
 import dev.carpool.transport.protocol.ChangeReport;
 import dev.carpool.transport.protocol.ChangeReport.TableReport;
 import dev.carpool.transport.protocol.ChangeStream;
+import dev.carpool.transport.protocol.CodedKey;
 import dev.carpool.transport.protocol.ColumnRequest;
 import dev.carpool.transport.protocol.LinkProtocol.ProjectionChanges;
 import dev.carpool.transport.protocol.LinkProtocol.ProjectionRequest;
@@ -42,6 +44,7 @@ import dev.carpool.transport.protocol.SiteRequest.Advance;
 import dev.carpool.transport.protocol.SiteRequest.Fetch;
 import dev.carpool.transport.protocol.StatisticsCodec;
 import dev.carpool.transport.protocol.TransferKey;
+import dev.carpool.transport.protocol.WireReader;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -68,6 +71,8 @@ final class PayloadProducer {
 
     /** The changes of one advance are on the heap in several encodings. */
     private static final long MAX_CHANGE_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
+    private static final int DECODED_WARM_UP_PAYLOAD_COUNT = 10;
 
     private final Catalog catalog;
     private final int siteId;
@@ -354,11 +359,22 @@ final class PayloadProducer {
         try {
             CompletableFuture.allOf(payloads.toArray(CompletableFuture<?>[]::new))
                     .get();
+            payloads.stream().limit(DECODED_WARM_UP_PAYLOAD_COUNT).forEach(payload -> decodePayload(payload.join()));
         } catch (ExecutionException e) {
             LOG.debug("A scan of the warm-up failed: {}", e.getMessage());
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new CarpoolException(ErrorCode.QUERY_CANCELED, "The warm-up was interrupted", e);
+        }
+    }
+
+    /** Both directions share the codec's code, which the JVM would compile again for the first reference column. */
+    private static void decodePayload(Payload payload) {
+        byte[] content = payload.content();
+        List<byte[]> chunks =
+                content == null ? List.of() : new WireReader(content).readRemaining(WireReader::readBytes);
+        if (CodedKey.findHeader(chunks).isEmpty()) {
+            ChunkCodec.decodeAll(chunks);
         }
     }
 

@@ -13,12 +13,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 
 /** Batches the replies of one priority into packets, and divides each packet's socket bytes among its replies. */
 final class ReplySender {
     private static final Executor LINGER =
             CompletableFuture.delayedExecutor(20, TimeUnit.MILLISECONDS, Thread::startVirtualThread);
+
+    /** Each packet costs a TLS record and a system call at both ends, and behind a long queue a further delay hardly matters. */
+    private static final Executor BACKLOG_LINGER =
+            CompletableFuture.delayedExecutor(150, TimeUnit.MILLISECONDS, Thread::startVirtualThread);
+
     private static final int MAX_PACKET_BYTES = 64 * 1024;
     private static final Duration TIMEOUT = Duration.ofMinutes(10);
 
@@ -31,6 +37,7 @@ final class ReplySender {
     private final RpcConnection connection;
     private final Priority priority;
     private final boolean isAcknowledged;
+    private final BooleanSupplier hasBacklog;
     private final AtomicLong unsentBytes = new AtomicLong();
     private WireWriter packet = new WireWriter();
     private List<Share> shares = new ArrayList<>();
@@ -43,8 +50,9 @@ final class ReplySender {
     /** A reply, which ends at endOffset in its packet. */
     private record Share(int endOffset, LongConsumer byteCounter) {}
 
-    /** Only a sender with isAcknowledged can detect a paused hub. */
-    ReplySender(RpcConnection connection, Priority priority, boolean isAcknowledged) {
+    /** Only a sender with isAcknowledged can detect a paused hub. While hasBacklog is true, packets collect more replies. */
+    ReplySender(RpcConnection connection, Priority priority, boolean isAcknowledged, BooleanSupplier hasBacklog) {
+        this.hasBacklog = hasBacklog;
         this.isAcknowledged = isAcknowledged;
         this.connection = connection;
         this.priority = priority;
@@ -79,7 +87,7 @@ final class ReplySender {
         if (packet.getSize() >= MAX_PACKET_BYTES) {
             flush();
         } else if (startOffset == 0) {
-            LINGER.execute(this::flush);
+            (hasBacklog.getAsBoolean() ? BACKLOG_LINGER : LINGER).execute(this::flush);
         }
     }
 
