@@ -46,7 +46,7 @@ SELECT sum(p.list_price * s.quantity) FROM products p, sales s WHERE p.product_i
 
 -- name: failing_expression
 -- fragment: sales by[channel, net_amount, quantity] where[(quantity <> 0.000)]
-SELECT channel, sum(net_amount / quantity) FROM sales WHERE quantity <> 0 GROUP BY 1;
+SELECT channel, sum(net_amount % quantity) FROM sales WHERE quantity <> 0 GROUP BY 1;
 
 -- name: failing_expression_behind_filter
 SELECT channel, sum(line_number / (promotion_id - 1)) FILTER (WHERE promotion_id <> 1), count(DISTINCT 10 / (line_number

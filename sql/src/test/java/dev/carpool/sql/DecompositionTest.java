@@ -175,6 +175,19 @@ class DecompositionTest {
                 .containsExactly("[1970-01-02]");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"sum", "avg", "count", "min", "max"})
+    void aggregateOfAQuotientRaisesADivisionByZero(String aggregate) {
+        CompiledQuery query =
+                databases.compile("SELECT %s(net_amount / discount_amount) FROM sales".formatted(aggregate));
+
+        assertThat(query.fragments().getFirst().definition().measures()).isNotEmpty();
+        assertThatThrownBy(() -> databases.execute(query))
+                .isInstanceOfSatisfying(
+                        CarpoolException.class,
+                        error -> assertThat(error.getCode()).isEqualTo(ErrorCode.DIVISION_BY_ZERO));
+    }
+
     private static Stream<DynamicTest> readCases(Path file) throws IOException {
         return Stream.of(Files.readString(file).split("(?m)^-- name: "))
                 .skip(1)

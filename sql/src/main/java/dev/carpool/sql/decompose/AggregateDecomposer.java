@@ -58,6 +58,13 @@ final class AggregateDecomposer {
         if (!decomposer.isAggregatable(block.base())) {
             return evaluateOnRows(original);
         }
+        if (block.base() instanceof Relation.Scan && Relations.readsSiteTable(block.base(), decomposer.getCatalog())) {
+            Optional<Relation> rewritten =
+                    new QuotientAggregates(decomposer.getCatalog(), allocator).rewrite(aggregate, this::decompose);
+            if (rewritten.isPresent()) {
+                return rewritten.get();
+            }
+        }
         Optional<SiteRows> siteRows = decomposer.getLocality().findSiteRows(aggregate.input());
         CallClassifier classifier = new CallClassifier(aggregate, siteRows.orElse(null), decomposer.getCatalog());
         // Among rows that tie, two evaluations of a limit or a window can differ.

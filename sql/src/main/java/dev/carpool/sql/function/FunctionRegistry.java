@@ -53,6 +53,7 @@ final class FunctionRegistry {
         JsonConstructors.register(this);
         TableFunctions.register(this);
         AggregateFunctions.register(this);
+        QuotientFunctions.register(this);
     }
 
     ScalarFunction define(String declaration, ScalarFunction.Implementation implementation) {

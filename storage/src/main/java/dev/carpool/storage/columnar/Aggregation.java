@@ -164,7 +164,7 @@ public final class Aggregation extends BlockScan {
         if (constantKey < 0) {
             startNumberKeys(keys);
         } else {
-            Arrays.fill(keys, 0, count, constantKey);
+            VectorOperations.fill(keys, count, constantKey);
         }
         boolean isOneGroup = constantKey >= 0;
         boolean hasRejectedRows = false;

@@ -4,6 +4,7 @@ import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Literal;
+import dev.carpool.core.expression.QuotientPart;
 import dev.carpool.storage.columnar.RowFunction.Binary;
 import dev.carpool.storage.columnar.RowFunction.Choice;
 import dev.carpool.storage.columnar.RowFunction.Constant;
@@ -169,6 +170,16 @@ record FunctionCompiler(
                         arguments.getFirst(),
                         arguments.getFirst().type(),
                         SplitSums.BASE);
+            case QuotientPart.FUNCTION_NAME + "/3" ->
+                combine(
+                        arguments.subList(0, 2),
+                        this::findNumber,
+                        values -> new RowFunction.Quotient(
+                                QuotientPart.fromIndex(findDivisor(call, SqlType.INTEGER)),
+                                values.get(0),
+                                values.get(1),
+                                arguments.get(0).type().scale(),
+                                arguments.get(1).type().scale()));
             case "case/3" -> arguments.size() % 2 == 1 ? findCase(arguments, type) : null;
             default -> null;
         };

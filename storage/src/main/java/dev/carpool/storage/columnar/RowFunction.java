@@ -1,5 +1,6 @@
 package dev.carpool.storage.columnar;
 
+import dev.carpool.core.expression.QuotientPart;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -21,25 +22,29 @@ sealed interface RowFunction {
     /** Adds the indexes of the inputs that the function reads. */
     default void collectInputs(BitSet inputs) {
         switch (this) {
-            case Constant _ -> {}
             case Input input -> inputs.set(input.inputIndex());
             case Mapped mapped -> inputs.set(mapped.inputIndex());
-            case Unary unary -> unary.operand().collectInputs(inputs);
-            case Scalar scalar -> scalar.operand().collectInputs(inputs);
-            case Membership membership -> membership.operand().collectInputs(inputs);
-            case Binary binary ->
-                List.of(binary.left(), binary.right()).forEach(operand -> operand.collectInputs(inputs));
-            case Choice choice ->
-                List.of(choice.condition(), choice.ifTrue(), choice.otherwise())
-                        .forEach(operand -> operand.collectInputs(inputs));
+            default -> getOperands().forEach(operand -> operand.collectInputs(inputs));
         }
+    }
+
+    default List<RowFunction> getOperands() {
+        return switch (this) {
+            case Constant _, Input _, Mapped _ -> List.of();
+            case Unary unary -> List.of(unary.operand());
+            case Scalar scalar -> List.of(scalar.operand());
+            case Membership membership -> List.of(membership.operand());
+            case Binary binary -> List.of(binary.left(), binary.right());
+            case Quotient quotient -> List.of(quotient.dividend(), quotient.divisor());
+            case Choice choice -> List.of(choice.condition(), choice.ifTrue(), choice.otherwise());
+        };
     }
 
     /** The same number for every row. */
     record Constant(long value) implements RowFunction {
         @Override
         public boolean evaluate(ScanCursor cursor, long[] output) {
-            Arrays.fill(output, 0, cursor.count, value);
+            VectorOperations.fill(output, cursor.count, value);
             return value == PackedColumn.NULL;
         }
 
@@ -227,17 +232,41 @@ sealed interface RowFunction {
         }
     }
 
+    /** A part of the quotient of two exact numbers. */
+    record Quotient(QuotientPart part, RowFunction dividend, RowFunction divisor, int dividendScale, int divisorScale)
+            implements RowFunction {
+        @Override
+        public boolean evaluate(ScanCursor cursor, long[] output) {
+            long[] divisors = ScanCursor.borrowVector();
+            dividend.evaluate(cursor, output);
+            divisor.evaluate(cursor, divisors);
+            boolean hasNulls = QuotientVector.computePart(this, output, divisors, cursor.count);
+            ScanCursor.returnVector(divisors);
+            return hasNulls;
+        }
+
+        @Override
+        public double getMagnitude(ScanCursor cursor) {
+            return Double.isFinite(dividend.getMagnitude(cursor) + divisor.getMagnitude(cursor))
+                    ? QuotientVector.getMagnitude(part)
+                    : Double.POSITIVE_INFINITY;
+        }
+    }
+
     /** Selects one of two results by a condition that is never NULL. */
     record Choice(RowFunction condition, RowFunction ifTrue, RowFunction otherwise) implements RowFunction {
         @Override
         public boolean evaluate(ScanCursor cursor, long[] output) {
-            boolean hasOtherNulls = otherwise.evaluate(cursor, output);
             long[] flags = ScanCursor.borrowVector();
-            long[] selected = ScanCursor.borrowVector();
             condition.evaluate(cursor, flags);
-            boolean hasNulls = ifTrue.evaluate(cursor, selected) || hasOtherNulls;
-            VectorOperations.select(flags, selected, output, cursor.count);
-            ScanCursor.returnVector(selected);
+            long trueCount = VectorOperations.countFlags(flags, cursor.count);
+            boolean hasNulls = (trueCount == cursor.count ? ifTrue : otherwise).evaluate(cursor, output);
+            if (trueCount > 0 && trueCount < cursor.count) {
+                long[] selected = ScanCursor.borrowVector();
+                hasNulls |= ifTrue.evaluate(cursor, selected);
+                VectorOperations.select(flags, selected, output, cursor.count);
+                ScanCursor.returnVector(selected);
+            }
             ScanCursor.returnVector(flags);
             return hasNulls;
         }

@@ -172,22 +172,13 @@ final class RunSelection {
     /** Adds the runs of a function's inputs. Returns false if one is stored by row. */
     private static boolean collectBitmaps(RowFunction function, ScanCursor cursor, List<RunBitmap> bitmaps) {
         return switch (function) {
-            case RowFunction.Constant _ -> true;
             case RowFunction.Input input -> {
                 RunBitmap runs = cursor.columns[input.inputIndex()].runs;
                 yield runs != null && bitmaps.add(runs);
             }
             case RowFunction.Mapped mapped ->
                 mapped.isConstant() || collectBitmaps(new RowFunction.Input(mapped.inputIndex()), cursor, bitmaps);
-            case RowFunction.Unary unary -> collectBitmaps(unary.operand(), cursor, bitmaps);
-            case RowFunction.Scalar scalar -> collectBitmaps(scalar.operand(), cursor, bitmaps);
-            case RowFunction.Membership membership -> collectBitmaps(membership.operand(), cursor, bitmaps);
-            case RowFunction.Binary binary ->
-                collectBitmaps(binary.left(), cursor, bitmaps) && collectBitmaps(binary.right(), cursor, bitmaps);
-            case RowFunction.Choice choice ->
-                collectBitmaps(choice.condition(), cursor, bitmaps)
-                        && collectBitmaps(choice.ifTrue(), cursor, bitmaps)
-                        && collectBitmaps(choice.otherwise(), cursor, bitmaps);
+            default -> function.getOperands().stream().allMatch(operand -> collectBitmaps(operand, cursor, bitmaps));
         };
     }
 

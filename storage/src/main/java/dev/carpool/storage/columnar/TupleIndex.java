@@ -199,14 +199,15 @@ final class TupleIndex {
 
     private void hashAll(int tableIndex, long[][] vectors, int count, long[] indexes) {
         // Until the last loop, indexes holds a flag for each row that starts a run.
-        Arrays.fill(indexes, 0, count, 0);
+        VectorOperations.fill(indexes, count, 0);
         indexes[0] = 1;
         for (long[] vector : vectors) {
             flagChanges(vector, count, indexes);
         }
         long[] runs = ScanCursor.borrowVector();
+        boolean isOneRun = VectorOperations.countFlags(indexes, count) == 1;
         int runCount = 0;
-        for (int row = 0; row < count; row++) {
+        for (int row = 0; row < (isOneRun ? 1 : count); row++) {
             runs[runCount] = row;
             runCount += (int) indexes[row];
         }
@@ -222,10 +223,14 @@ final class TupleIndex {
         addRows(table.slots, vectors, runs, runCount);
         table.size += size - previousSize;
         recordTable(tableIndex, previousSize);
-        int run = -1;
-        for (int row = 0; row < count; row++) {
-            run += (int) indexes[row];
-            indexes[row] = runs[run];
+        if (isOneRun) {
+            VectorOperations.fill(indexes, count, runs[0]);
+        } else {
+            int run = -1;
+            for (int row = 0; row < count; row++) {
+                run += (int) indexes[row];
+                indexes[row] = runs[run];
+            }
         }
         ScanCursor.returnVector(runs);
     }
@@ -297,7 +302,7 @@ final class TupleIndex {
             }
             return;
         }
-        Arrays.fill(hashes, 0, count, 0);
+        VectorOperations.fill(hashes, count, 0);
         for (long[] vector : vectors) {
             for (int index = 0; index < count; index++) {
                 hashes[index] = hashWideValue(hashes[index] + vector[(int) rows[index]]);

@@ -49,6 +49,22 @@ final class VectorOperations {
         ScanCursor.returnVector(flags);
     }
 
+    /** Unlike the loop of Arrays.fill, this one has a profile of long vectors, for which the JIT compiler unrolls it. */
+    static void fill(long[] values, int count, long value) {
+        for (int index = 0; index < count; index++) {
+            values[index] = value;
+        }
+    }
+
+    /** Returns the number of flags that are 1. */
+    static long countFlags(long[] flags, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += flags[index];
+        }
+        return sum;
+    }
+
     /** Replaces the values whose flag is 1. */
     static void select(long[] flags, long[] replacements, long[] values, int count) {
         for (int index = 0; index < count; index++) {
