@@ -29,6 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -131,11 +132,10 @@ final class Materialization {
         getCheckpoints().ifPresent(AggregateCheckpoints::awaitLoad);
         selector.recurrences.countVersion();
         long deadlineNanos = System.nanoTime() + MAX_MAINTENANCE_DELAY.toNanos();
-        aggregates.advance(
-                version,
-                table -> createInputs(new ScanSource.StoredRows(context, new Source.Table(table)), replicas, version),
-                builder.workers(),
-                () -> selector.awaitIdleWorkers(deadlineNanos));
+        Function<String, Inputs> getInputs =
+                table -> createInputs(new ScanSource.StoredRows(context, new Source.Table(table)), replicas, version);
+        aggregates.advance(version, getInputs, builder.workers(), () -> selector.awaitIdleWorkers(deadlineNanos));
+        selector.moveResults(getInputs);
         getCheckpoints().ifPresent(opened -> requestAggregates(context, replicas, opened.takeSavedDescriptions()));
         deferredReads.takeReadable(version).forEach(selector::addPastRead);
         context.caches()

@@ -17,6 +17,7 @@ import dev.carpool.storage.columnar.ColumnBlock;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the result of an expensive fragment as an aggregate, so that its next read costs only the changes. */
@@ -31,14 +32,15 @@ final class ResultRecorder {
     /** Computes the fragment from the result's rows; null if they are the fragment's. */
     final @Nullable AggregationPlan rollup;
 
-    private final MaterializedAggregates aggregates;
+    private final Consumer<MaterializedAggregate> output;
     private final MaterializedAggregates.ResultKey key;
     private final Inputs inputs;
     private final long cost;
 
     /** The site replaces its attributes among the keys, so that the result survives a site's reassignment. */
-    ResultRecorder(MaterializedAggregates aggregates, MaterializedAggregates.ResultKey key, Inputs inputs, long cost) {
-        this.aggregates = aggregates;
+    ResultRecorder(
+            MaterializedAggregates.ResultKey key, Inputs inputs, long cost, Consumer<MaterializedAggregate> output) {
+        this.output = output;
         this.key = key;
         this.inputs = inputs;
         this.cost = cost;
@@ -87,7 +89,7 @@ final class ResultRecorder {
                         List.of(new Revision.Piece(rows, dates, false))),
                 0,
                 inputs::moveTo);
-        aggregates.putResult(key, result);
+        output.accept(result);
         return rows;
     }
 }

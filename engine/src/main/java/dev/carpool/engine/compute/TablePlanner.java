@@ -35,9 +35,6 @@ final class TablePlanner implements ScanPlan.Planner, AutoCloseable {
     /** Plans are created ahead of all queued reads, so a dearer catch-up of a kept result waits for its read's turn. */
     private static final long MAX_IMMEDIATE_CATCH_UP_ROWS = 2_000_000;
 
-    /** A result with lookups costs this many times more to catch up, so only a dearer read keeps one. */
-    private static final int LOOKUP_CATCH_UP_FACTOR = 5;
-
     private final MaterializedAggregates aggregates;
     private final AggregateSelector selector;
     private final SelectionLimits limits;
@@ -46,6 +43,9 @@ final class TablePlanner implements ScanPlan.Planner, AutoCloseable {
     private final ScanSource.StoredRows table;
     private final AggregateDefinition fragment;
     private final Map<Integer, SiteRows> rowsBySite;
+
+    /** A burst is mostly dashboards, so its results are maintained before they recur. */
+    private final boolean isInBurst = !WorkerPool.getPriority().isInteractive();
 
     private final RequestTasks tasks;
     private volatile long plannedCost;
@@ -105,8 +105,7 @@ final class TablePlanner implements ScanPlan.Planner, AutoCloseable {
         Sources sources = findSources();
         long cost = sources.cost();
         ResultRecorder recorder = null;
-        if (sources.onlyRegion() != null
-                && cost / (sources.shape().hasLookups() ? LOOKUP_CATCH_UP_FACTOR : 1) > limits.minResultRows()) {
+        if (sources.onlyRegion() != null && cost > limits.minResultRows()) {
             MaterializedAggregates.ResultKey key = new MaterializedAggregates.ResultKey(fragment, sources.onlyRegion());
             MaterializedAggregate result = aggregates.findResult(key);
             Revision revision =
@@ -114,13 +113,19 @@ final class TablePlanner implements ScanPlan.Planner, AutoCloseable {
             hasDeferredCatchUp = result != null && revision == null && cost > maxCatchUpCost;
             if (result != null && revision != null && !revision.dates().isEmpty()) {
                 ComputeMetrics.RESULT_READS.increment();
+                selector.results.addResult(result, cost, true);
                 ReadPlan.AggregateRead read = new ReadPlan.AggregateRead(
                         result, result.getSiteIds(), revision.pieces(), Revision.countRows(revision.pieces()));
                 return new ScanPlan(
                         new ReadPlan(List.of(read), List.of()).createScans(table, fragment, List.of(), Long.MAX_VALUE),
                         null);
             }
-            recorder = new ResultRecorder(aggregates, key, inputs, cost);
+            recorder = new ResultRecorder(key, inputs, cost, recorded -> {
+                aggregates.putResult(key, recorded);
+                if (isInBurst || result != null) {
+                    selector.results.addResult(recorded, cost, result != null);
+                }
+            });
         }
         ScanPlan scans = new ScanPlan(
                 sources.plan()

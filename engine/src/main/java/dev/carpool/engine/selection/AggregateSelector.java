@@ -34,6 +34,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -78,6 +79,7 @@ public final class AggregateSelector {
     private static final int BUILD_BYTES_PER_ROW = 200;
 
     public final Recurrences recurrences = new Recurrences();
+    public final ResultMaintainer results;
 
     private final MaterializedAggregates aggregates;
     private final AggregateBuilder builder;
@@ -119,6 +121,7 @@ public final class AggregateSelector {
         this.aggregates = aggregates;
         this.builder = builder;
         this.limits = limits;
+        results = new ResultMaintainer(builder.workers());
     }
 
     /** Records a read that waits until {@link #finishWaiting}. */
@@ -171,9 +174,19 @@ public final class AggregateSelector {
         }
     }
 
-    /** Returns whether reads remain to be examined, or an aggregate is being built. */
+    /** Moves the kept results to a version between bursts. It blocks only if selection is not automatic. */
+    public void moveResults(Function<String, Inputs> getInputs) {
+        if (!limits.isAutomatic()) {
+            results.moveResults(getInputs, () -> false);
+        } else if (!mustYield()) {
+            results.startMoving(
+                    getInputs, () -> mustYield() || builder.workers().isSaturated());
+        }
+    }
+
+    /** Returns whether reads remain to be examined, an aggregate is being built, or results are being moved. */
     public boolean isRunning() {
-        return isRunning.get();
+        return isRunning.get() || results.isRunning();
     }
 
     /** Blocks while the workers are busy with reads, until a value of {@link System#nanoTime} at the latest. */

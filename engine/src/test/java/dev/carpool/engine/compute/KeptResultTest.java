@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the repeated reads of a fragment, which its kept result answers, with plain SQL. */
@@ -73,6 +74,28 @@ class KeptResultTest {
         }
 
         assertThat(reads.countResultReads()).isPositive();
+    }
+
+    /** An analyst's first read is unlikely to recur, so its result stays at its version. */
+    @ParameterizedTest
+    @CsvSource({"false, 1, true", "true, 1, false", "true, 2, true"})
+    void resultOfABurstOrOfARepeatedReadMovesWithEachVersion(boolean isInteractive, int readCount, boolean isMoved) {
+        keepAllResults();
+        String sql = "SELECT category, sum(amount) FROM sales JOIN products USING (product) GROUP BY 1";
+        Read read = new Read(sql, reads.compileFragment(sql), TestingReplicas.ALL_SITES, IntRanges.ALL);
+        WorkerPool.callWithPriority(new WorkerPool.Priority(isInteractive, System.nanoTime(), 0), () -> {
+            IntStream.range(0, readCount).forEach(_ -> assertMatchesSql(read));
+            return true;
+        });
+        reads.sites.moveProduct(9, "moved");
+        replicas.advance(TestingReplicas.ALL_SITES);
+        reads.evaluator.advance(replicas, replicas.getVersion());
+        double correctedCount = reads.countScannedRows("correction");
+
+        assertMatchesSql(read);
+
+        assertThat(reads.countResultReads()).isEqualTo(readCount);
+        assertThat(reads.countScannedRows("correction") == correctedCount).isEqualTo(isMoved);
     }
 
     private void keepAllResults() {

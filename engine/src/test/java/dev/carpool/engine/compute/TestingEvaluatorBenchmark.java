@@ -21,6 +21,7 @@ import dev.carpool.engine.compute.TestingTrace.Read;
 import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.engine.scan.ComputeCaches;
 import dev.carpool.engine.scan.ComputeContext;
+import dev.carpool.engine.selection.AggregateCheckpoints;
 import dev.carpool.engine.sql.SqlEvaluator;
 import dev.carpool.storage.ChunkScan;
 import dev.carpool.storage.FilterQuery;
@@ -35,6 +36,7 @@ import io.micrometer.core.instrument.Metrics;
 import io.micrometer.core.instrument.cumulative.CumulativeCounter;
 import io.micrometer.core.instrument.search.Search;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
@@ -92,13 +94,14 @@ public final class TestingEvaluatorBenchmark {
         }
     };
     private final Settings settings;
+    private final Path workDirectory;
     private final TestingHubData data;
     private final WorkerPool workers = new WorkerPool(Runtime.getRuntime().availableProcessors());
     private final Random random = new Random(1);
 
     private final Map<List<Object>, IntRanges> selections = new HashMap<>();
     private final Map<String, Double> previousCounts = new HashMap<>();
-    private final FragmentEvaluator evaluator;
+    private FragmentEvaluator evaluator;
     private long version;
     private long startSecond;
     private long maintenanceNanos;
@@ -116,6 +119,7 @@ public final class TestingEvaluatorBenchmark {
     private TestingEvaluatorBenchmark(Path dataDirectory, Path workDirectory, Settings settings) throws IOException {
         Metrics.addRegistry(meters);
         this.settings = settings;
+        this.workDirectory = workDirectory;
         data = new TestingHubData(dataDirectory, workDirectory, getOption("copy_count", 1));
         evaluator = createEvaluator();
     }
@@ -153,6 +157,10 @@ public final class TestingEvaluatorBenchmark {
             runStep("traffic-" + (index + 1), first.listTraffic(index, gapSeconds), gapSeconds);
         }
         runStep("new-burst", newBurst, 0);
+        if (getOption("restart", 0) == 1) {
+            restartEvaluator();
+            runStep("restarted-burst", newBurst, 0);
+        }
         runStep("traffic", first.listTraffic(burstCount, gapSeconds), gapSeconds);
         runStep("repeated-burst", newBurst, 0);
         int periodSeconds = getOption("period_s", 0);
@@ -167,6 +175,33 @@ public final class TestingEvaluatorBenchmark {
                 .count();
         System.out.printf("checked=%d wrong=%d%n", checkCount, wrongCount);
         evaluator.close();
+    }
+
+    /** Replaces the evaluator by one that has only the saved aggregates. The compiled code and the page cache stay warm. */
+    private void restartEvaluator() throws IOException {
+        Path directory = Files.createTempDirectory(workDirectory, "aggregates");
+        AggregateCheckpoints checkpoints = evaluator.openCheckpoints(data, directory);
+        checkpoints.awaitLoad();
+        advance(startSecond, true);
+        long startNanos = SYSTEM.getProcessCpuTime();
+        checkpoints.saveAggregates(Long.MAX_VALUE, () -> false);
+        long savedNanos = SYSTEM.getProcessCpuTime();
+        evaluator.close();
+        evaluator = createEvaluator();
+        evaluator.openCheckpoints(data, directory).awaitLoad();
+        System.out.printf(
+                "restart          save_cpu=%.1fs load_cpu=%.1fs aggregates=%dMB files=%dMB%n",
+                (savedNanos - startNanos) / 1e9,
+                (SYSTEM.getProcessCpuTime() - savedNanos) / 1e9,
+                evaluator.getAggregateBytes() >> 20,
+                Stream.of(directory.toFile().listFiles())
+                                .mapToLong(File::length)
+                                .sum()
+                        >> 20);
+        for (File file : directory.toFile().listFiles()) {
+            Files.delete(file.toPath());
+        }
+        Files.delete(directory);
     }
 
     private FragmentEvaluator createEvaluator() {
