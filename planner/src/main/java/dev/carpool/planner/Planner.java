@@ -1,5 +1,7 @@
 package dev.carpool.planner;
 
+import dev.carpool.core.IntRanges;
+import dev.carpool.core.Lists;
 import dev.carpool.core.SharingMode;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.HeapSize;
@@ -103,19 +105,20 @@ public final class Planner {
     public WindowPlan plan(List<QueryDemand> queries, ClusterView view, Duration budget) {
         applyView(view);
         List<Request> requests = new ArrayList<>();
-        Map<Slice, Request> requestsByFragment = new HashMap<>();
-        List<List<Request>> queryRequests = new ArrayList<>();
+        Map<Slice, List<Request>> requestsByFragment = new HashMap<>();
+        List<List<List<Request>>> queryRequests = new ArrayList<>();
         for (QueryDemand query : queries) {
             if (mode == SharingMode.NONE) {
                 requestsByFragment = new HashMap<>();
             }
-            List<Request> inputs = new ArrayList<>();
+            List<List<Request>> inputs = new ArrayList<>();
             for (Slice fragment : query.fragments()) {
                 inputs.add(requestsByFragment.computeIfAbsent(fragment, _ -> {
-                    requests.add(search.createRequest(fragment));
-                    return requests.getLast();
+                    List<Request> created = Lists.map(splitByHeldSites(fragment), search::createRequest);
+                    requests.addAll(created);
+                    return created;
                 }));
-                inputs.getLast().getQueryIds().add(query.queryId());
+                inputs.getLast().forEach(request -> request.getQueryIds().add(query.queryId()));
             }
             queryRequests.add(inputs);
         }
@@ -143,17 +146,20 @@ public final class Planner {
         Placement placement = new Placement(view, siteShares);
         List<QueryPlan> queryPlans = new ArrayList<>();
         for (QueryDemand query : queries) {
-            List<Request> inputs = queryRequests.get(queryPlans.size());
+            List<List<Request>> inputs = queryRequests.get(queryPlans.size());
             queryPlans.add(new QueryPlan(
                     query.queryId(),
                     inputs.stream()
-                            .map(request -> request.getParts().stream()
+                            .map(input -> input.stream()
+                                    .flatMap(request -> request.getParts().stream())
                                     .map(part -> Objects.requireNonNull(fragmentIndexes.get(part)))
                                     .toList())
                             .toList(),
-                    placement.placeMerge(
-                            inputs.stream().map(Request::getFragment).toList(), costModel::getBytes),
-                    Math.round(inputs.stream().mapToDouble(Request::getOwnBytes).sum())));
+                    placement.placeMerge(query.fragments(), costModel::getBytes),
+                    Math.round(inputs.stream()
+                            .flatMap(List::stream)
+                            .mapToDouble(Request::getOwnBytes)
+                            .sum())));
         }
         return new WindowPlan(sharedAggregates, fragments, queryPlans, view.siteAssignment());
     }
@@ -187,7 +193,7 @@ public final class Planner {
     /** Returns the bytes that the cheapest shared aggregate of a fragment lacks. */
     public double getMissingBytes(Slice fragment, ClusterView view) {
         applyView(view);
-        return search.getMissingBytes(fragment);
+        return search.getMissingBytes(splitByHeldSites(fragment).getLast());
     }
 
     /** Divides the sites that lack some of a fragment's columns into slices whose sites lack the same dates. */
@@ -232,6 +238,21 @@ public final class Planner {
     /** Stops relying on determined keys for a shared aggregate's source, after a site found rows that contradict them. */
     public void rejectDeterminedKeys(AggregateDefinition sharedAggregate) {
         search.rejectDeterminedKeys(sharedAggregate.source());
+    }
+
+    /**
+     * Returns the fragment, or its sites whose columns the hubs hold and then the others. Hubs drop a site's aggregates once
+     * they hold its columns, so no retained aggregate would match on all sites.
+     */
+    private List<Slice> splitByHeldSites(Slice fragment) {
+        if (heldColumns.getMissingShare(fragment) == 0 || !heldColumns.hasAnyColumn(fragment)) {
+            return List.of(fragment);
+        }
+        IntRanges missingSites = IntRanges.unionAll(Lists.map(heldColumns.findMissingParts(fragment), Slice::sites));
+        Slice held = new Slice(fragment.definition(), fragment.sites().subtract(missingSites), fragment.dates());
+        return countNonEmptySites(held) == 0
+                ? List.of(fragment)
+                : List.of(held, new Slice(fragment.definition(), missingSites, fragment.dates()));
     }
 
     private void applyView(ClusterView view) {

@@ -343,9 +343,31 @@ class PlannerTest {
         assertThat(getBytes(plan(planner, view, sumBy(SITES, 7, List.of(), CHANNEL))))
                 .isPositive();
 
+        // Half of the sites lack half of the dates.
         WindowPlan halfHeld = plan(planner, view, sumBy(SITES, 56, List.of(), ITEM, DAY));
         assertThat((double) getBytes(halfHeld) / halfHeld.queries().getFirst().unsharedBytes())
-                .isBetween(0.49, 0.51);
+                .isBetween(0.245, 0.255);
+    }
+
+    @Test
+    void aRetainedAggregateServesTheOnlySiteThatIsNotHeld() {
+        Planner planner = new Planner(CATALOG, SharingMode.FULL);
+        IntRanges lastSite = IntRanges.of(16);
+        Slice fragment = sumBy(SITES, 28, List.of(), CATEGORY);
+        ClusterView view = new ClusterView(
+                VIEW.topology(),
+                VIEW.connectedSites(),
+                VIEW.statistics(),
+                List.of(new HeldColumns(
+                        "facts", Set.of("day", "item", "amount"), SITES.subtract(lastSite), IntRanges.ALL)));
+        planner.replaceRetained(List.of(sumBy(lastSite, 91, List.of(), ITEM, DAY)));
+
+        assertThat(planner.getMissingBytes(fragment, view)).isZero();
+        WindowPlan plan = plan(planner, view, fragment);
+        assertThat(getBytes(plan)).isZero();
+        assertThat(plan.fragments())
+                .extracting(part -> part.slice().sites())
+                .containsExactlyInAnyOrder(SITES.subtract(lastSite), lastSite);
     }
 
     @Test
