@@ -80,6 +80,9 @@ final class Attempt {
         void cancel(Attempt attempt);
 
         void release(Attempt attempt);
+
+        /** Returns the identifiers under which the hubs log the attempt. */
+        String describeRun(Attempt attempt);
     }
 
     Attempt(Key key, long queryId, long chosenAtNanos, Membership membership) {

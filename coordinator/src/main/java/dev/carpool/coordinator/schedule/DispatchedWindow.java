@@ -237,6 +237,15 @@ final class DispatchedWindow implements Attempt.Execution {
         }
     }
 
+    @Override
+    public String describeRun(Attempt attempt) {
+        Run run = runs.get(attempt);
+        return run == null
+                ? "window_id=" + placed.windowId
+                : "window_id=%d, kind=%s, merge_hub=%s, result_id=%s, replaced_hubs=%s"
+                        .formatted(placed.windowId, placed.kind, run.mergeHub, run.resultId, replacements.keySet());
+    }
+
     private void replaceHub(String hub, Failure failure) {
         tasksByHub.remove(hub);
         awaitsAcknowledgements = true;

@@ -115,6 +115,11 @@ final class ExecutionRecovery implements Attempt.Execution {
     }
 
     @Override
+    public String describeRun(Attempt attempt) {
+        return "started_by=an earlier leader";
+    }
+
+    @Override
     public void release(Attempt attempt) {
         awaitedRuns.remove(attempt);
     }

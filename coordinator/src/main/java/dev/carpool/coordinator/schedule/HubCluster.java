@@ -47,12 +47,14 @@ public final class HubCluster implements ResultReader, AutoCloseable {
 
     /** Starts the scheduler of a Raft term. Hubs then reject the schedulers of older terms. */
     public QueryScheduler startScheduler(long term, Membership membership, CopyOrderLog copyLog) {
-        return new WindowScheduler(
+        WindowScheduler scheduler = new WindowScheduler(
                 term,
                 membership,
                 options,
                 new Planner(config.catalog(), options.sharing()),
                 WindowScheduler.Environment.startThreads(connections, copyLog, Metrics.globalRegistry));
+        scheduler.scheduleStallLog();
+        return scheduler;
     }
 
     @Override

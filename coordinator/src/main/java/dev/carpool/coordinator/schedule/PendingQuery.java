@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class PendingQuery {
     final ScheduledQuery request;
     final CompletableFuture<QueryScheduler.Completion> outcome = new CompletableFuture<>();
+    final long submittedAtNanos;
     final Share share;
     final QueryStages stages;
     final RetryPolicy retries;
@@ -41,6 +42,7 @@ final class PendingQuery {
     PendingQuery(ScheduledQuery request, UserLoads loads, long nowNanos) {
         this.request = request;
         this.loads = loads;
+        submittedAtNanos = nowNanos;
         share = Share.forUser(request.userName(), request.limits().priority());
         stages = new QueryStages(request.compiled(), request.explainMode());
         retries = new RetryPolicy(request, nowNanos);

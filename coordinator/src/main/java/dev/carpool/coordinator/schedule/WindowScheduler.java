@@ -30,12 +30,15 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The scheduler of one leader term: gather a window, choose its version, resolve its filters, plan it, dispatch it.
  * It is a state machine on one event loop, and takes its clock, network and randomness from {@link Environment}.
  */
 final class WindowScheduler implements QueryScheduler {
+    private static final Logger LOG = LoggerFactory.getLogger(WindowScheduler.class);
     private static final Duration TICK_INTERVAL = Duration.ofMillis(100);
 
     private final long term;
@@ -262,6 +265,15 @@ final class WindowScheduler implements QueryScheduler {
             environment.onClose.run();
         });
         pendingQueries.values().forEach(query -> query.outcome.cancel(false));
+    }
+
+    /** Logs what the old queries wait for, once in each interval from now on. */
+    void scheduleStallLog() {
+        loop.schedule(StalledQueries.INTERVAL, () -> {
+            scheduleStallLog();
+            StalledQueries.describeQueries(pendingQueries.values(), loop.getNanos())
+                    .ifPresent(description -> LOG.info("Queries are unfinished: {}", description));
+        });
     }
 
     private void runTick() {

@@ -30,10 +30,13 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Builds the hub's end of {@link HubMethods}: the handlers of heartbeats, windows, filters and results. */
 public final class HubExecutor implements AutoCloseable {
 
+    private static final Logger LOG = LoggerFactory.getLogger(HubExecutor.class);
     private static final long MAINTENANCE_INTERVAL_MS = 500;
 
     private final Catalog catalog;
@@ -124,6 +127,9 @@ public final class HubExecutor implements AutoCloseable {
                 registry -> registry.getWindows().size());
         PeriodicTasks.scheduleTask(
                 timer, this::maintainWindows, MAINTENANCE_INTERVAL_MS, MAINTENANCE_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        long stallIntervalMs = StalledWindows.INTERVAL.toMillis();
+        PeriodicTasks.scheduleTask(
+                timer, () -> logStalledWindows(resources), stallIntervalMs, stallIntervalMs, TimeUnit.MILLISECONDS);
         Metrics.gauge("carpool.hub.reserved.bytes", resources.memory, MemoryPool::getReservedBytes);
     }
 
@@ -156,6 +162,17 @@ public final class HubExecutor implements AutoCloseable {
         timer.shutdownNow();
         windows.closeAllWindows();
         results.close();
+    }
+
+    private void logStalledWindows(Resources resources) {
+        StalledWindows.describeWindows(windows.getWindows(), resources.nanoClock.getAsLong())
+                .ifPresent(description -> LOG.info(
+                        "Windows are unfinished: idle_worker_count={}, reserved_mib={}, capacity_mib={}, busy_sites={}, oldest={}",
+                        resources.workers.getIdleCount(),
+                        resources.memory.getReservedBytes() >> 20,
+                        resources.memory.getCapacityBytes() >> 20,
+                        gateway.getBusySites(),
+                        description));
     }
 
     private void maintainWindows() {

@@ -189,6 +189,13 @@ public final class ObservedSiteGateway implements SiteGateway {
         return delegate.countRecoveries();
     }
 
+    /** Returns the sites that have an unanswered request. */
+    IntRanges getBusySites() {
+        return IntRanges.from(busyTimes.entrySet().stream()
+                .filter(entry -> entry.getValue().requestCount() > 0)
+                .mapToInt(Map.Entry::getKey));
+    }
+
     Map<Integer, Long> getConfirmationAgesMs() {
         long now = System.nanoTime();
         Map<Integer, Long> ages = new HashMap<>();

@@ -95,6 +95,11 @@ final class PartialResultCache {
         return result;
     }
 
+    /** Returns the partial results that are being computed or pulled. */
+    synchronized List<PartialResult> getRunning() {
+        return List.copyOf(running.keySet());
+    }
+
     void close() {
         List<Integer> fragmentIndexes;
         synchronized (this) {

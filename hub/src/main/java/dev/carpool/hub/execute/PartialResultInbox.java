@@ -93,6 +93,17 @@ final class PartialResultInbox {
         return overdue;
     }
 
+    /** Returns the hubs whose awaited partial results of some fragments have not arrived. */
+    synchronized List<String> findAwaitedHubs(List<Integer> fragmentIndexes) {
+        return entries.entrySet().stream()
+                .filter(entry -> !entry.getValue().hasArrived
+                        && fragmentIndexes.contains(entry.getKey().fragmentIndex()))
+                .map(entry -> entry.getKey().hub())
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
     void releaseFragments(Collection<Integer> fragmentIndexes) {
         synchronized (this) {
             fragmentIndexes.forEach(releasedFragments::set);

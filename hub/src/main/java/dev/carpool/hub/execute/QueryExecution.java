@@ -38,6 +38,17 @@ final class QueryExecution {
     private final long receivedAtNanos;
     private final Task<RunQuery.Reply> task = new Task<>();
 
+    private volatile Progress progress = Progress.REFERENCES;
+
+    /** What a run waits for. */
+    private enum Progress {
+        REFERENCES,
+        INPUTS,
+        PARTITIONED_STEPS,
+        RESIDUAL,
+        RESULT_COPIES
+    }
+
     /** What the executions of one hub share. */
     record Services(
             ReferenceStore references,
@@ -75,6 +86,16 @@ final class QueryExecution {
     /** Interrupts the residual. The partial results remain for the window's other queries. */
     void cancel() {
         task.result.completeExceptionally(Replies.createReleasedError());
+    }
+
+    String describeWait() {
+        return "{result_id=%s, step=%s, awaited_hubs=%s}"
+                .formatted(
+                        request.resultId(),
+                        progress,
+                        window.inbox.findAwaitedHubs(request.inputs().stream()
+                                .flatMap(input -> input.fragmentIndexes().stream())
+                                .toList()));
     }
 
     Optional<ListRuns.Run> describeRun() {
@@ -116,7 +137,9 @@ final class QueryExecution {
                 request.inputs().stream().map(window::getPartialResults).toList();
         CompletableFuture<List<List<PartialResultData>>> announced = window.fetcher.awaitPartialResults(partialResults);
         ReferenceSnapshot references = request.referenceColumns().isEmpty() ? null : openReferences();
+        progress = Progress.INPUTS;
         List<List<PartialResultData>> inputs = task.await(announced);
+        progress = Progress.RESIDUAL;
         for (int index = 0; index < inputs.size(); index++) {
             window.checkCoverage(request.inputs().get(index), inputs.get(index));
         }
@@ -139,6 +162,7 @@ final class QueryExecution {
                     readyAtNanos - receivedAtNanos,
                     services.nanoClock.getAsLong() - readyAtNanos,
                     WorkOwner.getCurrent().meter().getCost().hubCpuMicros());
+            progress = Progress.RESULT_COPIES;
             List<String> hubs =
                     task.await(services.results.storeResult(request.resultId(), result, request.replicaHubs()));
             return new RunQuery.Completed(
@@ -194,6 +218,7 @@ final class QueryExecution {
             return runResidual(request, inputs, List.of(), references);
         }
         Metrics.counter("carpool.hub.partitioned_residuals").increment();
+        progress = Progress.PARTITIONED_STEPS;
         PartitionedResidual residual = partitioning.residual();
         List<List<byte[]>> stepRows = task.await(Replies.collectAll(residual.steps().stream()
                 .map(step -> services.partitions.runStep(window, request, step, inputs, task.result))
@@ -211,6 +236,7 @@ final class QueryExecution {
                         ? inputs.get(index)
                         : List.<PartialResultData>of())
                 .toList();
+        progress = Progress.RESIDUAL;
         return runResidual(finalRequest, finalInputs, stepRows, references);
     }
 
