@@ -7,6 +7,8 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.protocol.CommitIndexStore;
 import dev.carpool.protocol.CommitMark;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Metrics;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -50,6 +52,23 @@ class CoordinatorFailureTest {
                             .asText())
                     .isEqualTo("2");
             assertThat(cluster.awaitQuery(survivor, finishedId).body()).isEqualTo(answer);
+        }
+    }
+
+    @Test
+    void leaderRunsTheCompilationOfAFollower() throws IOException {
+        try (TestingCoordinators cluster = new TestingCoordinators(directory, 3, Map.of())) {
+            int follower = (cluster.getLeaderIndex(0) + 1) % 3;
+            Counter forwarded = Metrics.counter("carpool.compiler.forwarded");
+            double countBefore = forwarded.count();
+            String queryId = cluster.submitQuery(follower, Map.of("sql", "SELECT max(id) FROM items"));
+
+            assertThat(cluster.awaitQuery(follower, queryId)
+                            .body()
+                            .at("/rows/0/0")
+                            .asInt())
+                    .isEqualTo(TestingScheduler.ITEM_COUNT);
+            assertThat(forwarded.count()).isEqualTo(countBefore + 1);
         }
     }
 

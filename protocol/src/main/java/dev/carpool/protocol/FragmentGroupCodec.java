@@ -1,60 +1,22 @@
 package dev.carpool.protocol;
 
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.databind.DeserializationContext;
-import com.fasterxml.jackson.databind.JsonDeserializer;
-import com.fasterxml.jackson.databind.JsonSerializer;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.SerializerProvider;
-import com.fasterxml.jackson.databind.module.SimpleModule;
-import com.fasterxml.jackson.dataformat.cbor.CBORFactory;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import com.github.benmanes.caffeine.cache.LoadingCache;
-import dev.carpool.core.Json;
-import dev.carpool.core.aggregate.AggregateDefinition;
-import dev.carpool.core.aggregate.HeapSize;
 import dev.carpool.transport.codec.ZstdFrames;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
-/**
- * Encodes fragment groups as compressed CBOR. Definitions are most of it and recur, so both ends cache their conversions. It is
- * thread-safe.
- */
+/** Encodes fragment groups as compressed CBOR. It is thread-safe. */
 public final class FragmentGroupCodec {
     private static final int COMPRESSION_LEVEL = 1;
-    private static final long MAX_CACHE_BYTES = Runtime.getRuntime().maxMemory() / 64;
-    private static final ObjectMapper DEFINITION_MAPPER = Json.configure(new ObjectMapper(new CBORFactory()));
-
-    private static final LoadingCache<AggregateDefinition, byte[]> ENCODINGS = Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .maximumWeight(MAX_CACHE_BYTES)
-            .weigher((AggregateDefinition definition, byte[] bytes) -> HeapSize.weighEntry(definition, bytes.length))
-            .build(DEFINITION_MAPPER::writeValueAsBytes);
-
-    private static final LoadingCache<ByteBuffer, AggregateDefinition> DEFINITIONS = Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .maximumWeight(MAX_CACHE_BYTES)
-            .weigher((ByteBuffer bytes, AggregateDefinition definition) ->
-                    HeapSize.weighEntry(definition, bytes.capacity()))
-            .build(bytes -> DEFINITION_MAPPER.readValue(bytes.array(), AggregateDefinition.class));
-
-    private static final ObjectMapper MAPPER = Json.configure(new ObjectMapper(new CBORFactory()))
-            .registerModule(new SimpleModule()
-                    .addSerializer(AggregateDefinition.class, new DefinitionSerializer())
-                    .addDeserializer(AggregateDefinition.class, new DefinitionDeserializer()));
 
     private FragmentGroupCodec() {}
 
     public static byte[] encode(List<FragmentGroup> groups) {
         try {
             return ZstdFrames.compress(
-                    MAPPER.writeValueAsBytes(groups.toArray(FragmentGroup[]::new)), COMPRESSION_LEVEL);
+                    DefinitionJson.MAPPER.writeValueAsBytes(groups.toArray(FragmentGroup[]::new)), COMPRESSION_LEVEL);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -66,26 +28,11 @@ public final class FragmentGroupCodec {
         try {
             for (byte[] bytes : encoded) {
                 byte[] cbor = ZstdFrames.decompress(bytes);
-                Collections.addAll(groups, MAPPER.readValue(cbor, FragmentGroup[].class));
+                Collections.addAll(groups, DefinitionJson.MAPPER.readValue(cbor, FragmentGroup[].class));
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         return groups;
-    }
-
-    private static final class DefinitionSerializer extends JsonSerializer<AggregateDefinition> {
-        @Override
-        public void serialize(AggregateDefinition definition, JsonGenerator generator, SerializerProvider provider)
-                throws IOException {
-            generator.writeBinary(ENCODINGS.get(definition));
-        }
-    }
-
-    private static final class DefinitionDeserializer extends JsonDeserializer<AggregateDefinition> {
-        @Override
-        public AggregateDefinition deserialize(JsonParser parser, DeserializationContext context) throws IOException {
-            return DEFINITIONS.get(ByteBuffer.wrap(parser.getBinaryValue()));
-        }
     }
 }

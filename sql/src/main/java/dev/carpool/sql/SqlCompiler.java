@@ -59,6 +59,9 @@ public final class SqlCompiler {
                     + CHARACTERS_PER_COLUMN * description.columns().size())
             .build();
 
+    /** A query, and how much of its context's time it has read. */
+    public record Compilation(CompiledQuery query, ClockUse clockUse) {}
+
     public SqlCompiler(Catalog catalog) {
         this(catalog, null);
     }
@@ -82,10 +85,12 @@ public final class SqlCompiler {
 
     /** Throws a {@link CarpoolException} with an SQLSTATE if {@code sql} is invalid or unsupported. */
     public CompiledQuery compile(String sql, QueryContext context) {
-        Optional<CompiledQuery> cached = findCached(sql, context);
-        if (cached.isPresent()) {
-            return cached.get();
-        }
+        return findCached(sql, context)
+                .orElseGet(() -> compileUncached(sql, context).query());
+    }
+
+    /** Like {@link #compile}, for a text that {@link #findCached} has not found. */
+    public Compilation compileUncached(String sql, QueryContext context) {
         try {
             BoundQuery bound = binder.bind(sql, context);
             BindingSession session = new BindingSession(context, usesPeriods);
@@ -96,12 +101,18 @@ public final class SqlCompiler {
                     bound,
                     context));
             compiled.fragments().forEach(SqlCompiler::checkDepth);
-            statements.putQuery(
-                    sql, context, Collections.max(List.of(bound.clockUse(), session.getClockUse())), compiled);
-            return compiled;
+            Compilation compilation =
+                    new Compilation(compiled, Collections.max(List.of(bound.clockUse(), session.getClockUse())));
+            addCompilation(sql, context, compilation);
+            return compilation;
         } catch (StackOverflowError error) {
             throw new CarpoolException(ErrorCode.STATEMENT_TOO_COMPLEX, "the query is nested too deeply", error);
         }
+    }
+
+    /** Caches a result of {@link #compileUncached}, from any compiler of the same kind with an equal catalog. */
+    public void addCompilation(String sql, QueryContext context, Compilation compilation) {
+        statements.putQuery(sql, context, compilation.clockUse(), compilation.query());
     }
 
     /** Returns what {@link #compile} would, if that needs no work. */

@@ -14,6 +14,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.IntSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,15 +43,22 @@ final class CommandBatcher implements AutoCloseable {
 
     /** Sends one request, which is an append or a read, and returns its log index. */
     interface Sender {
-        CompletableFuture<RaftNode.LogIndex> send(String leaderName, byte[] entry);
+        CompletableFuture<RaftNode.LogIndex> send(String leaderName, byte[] entry, List<Attachment> attachments);
     }
 
     private static final class PendingCommand {
         final CompletableFuture<Long> index = new CompletableFuture<>();
         final byte[] bytes;
 
-        PendingCommand(byte[] bytes) {
+        final @Nullable Attachment attachment;
+
+        PendingCommand(byte[] bytes, @Nullable Attachment attachment) {
             this.bytes = bytes;
+            this.attachment = attachment;
+        }
+
+        int getByteCount() {
+            return bytes.length + (attachment == null ? 0 : attachment.bytes().length);
         }
     }
 
@@ -61,10 +70,10 @@ final class CommandBatcher implements AutoCloseable {
     }
 
     /** Returns the log index at which the command committed. It is retried through leader changes until the caller cancels the future. */
-    CompletableFuture<Long> append(Command command) {
+    CompletableFuture<Long> append(Command command, @Nullable Attachment attachment) {
         PendingCommand pending;
         try {
-            pending = new PendingCommand(LogFormat.encodeCommand(command));
+            pending = new PendingCommand(LogFormat.encodeCommand(command), attachment);
         } catch (UncheckedIOException e) {
             return CompletableFuture.failedFuture(new CarpoolException(
                     ErrorCode.INVALID_TEXT_REPRESENTATION,
@@ -120,8 +129,7 @@ final class CommandBatcher implements AutoCloseable {
     /** Replaces the committed and cancelled commands of the batch with queued ones. */
     private void fillBatch(List<PendingCommand> batch) throws InterruptedException {
         batch.removeIf(command -> command.index.isDone());
-        long byteCount =
-                batch.stream().mapToLong(command -> command.bytes.length).sum();
+        long byteCount = batch.stream().mapToLong(PendingCommand::getByteCount).sum();
         while (byteCount < TARGET_ENTRY_BYTES) {
             PendingCommand next = batch.isEmpty() ? queue.take() : queue.poll();
             if (next == null) {
@@ -129,7 +137,7 @@ final class CommandBatcher implements AutoCloseable {
             }
             if (!next.index.isDone()) {
                 batch.add(next);
-                byteCount += next.bytes.length;
+                byteCount += next.getByteCount();
             }
         }
     }
@@ -141,7 +149,12 @@ final class CommandBatcher implements AutoCloseable {
         }
         byte[] entry = LogFormat.encodeEntry(
                 batch.stream().map(command -> command.bytes).toList());
-        CompletableFuture<RaftNode.LogIndex> reply = sender.send(leader.get(), entry);
+        CompletableFuture<RaftNode.LogIndex> reply = sender.send(
+                leader.get(),
+                entry,
+                batch.stream()
+                        .flatMap(command -> Stream.ofNullable(command.attachment))
+                        .toList());
         // A paused or partitioned leader never replies, so the wait ends as soon as this node stops following it.
         while (raft.findLeader().equals(leader)) {
             try {

@@ -32,6 +32,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -156,7 +157,7 @@ public final class QueryLog implements AutoCloseable {
         restoreDetector.renewStamp();
         batcher = new CommandBatcher(raft, "query-log-batcher", table::getActiveCount, raft::append);
         readBatcher =
-                new CommandBatcher(raft, "query-log-reader", () -> 0, (leaderName, _) -> raft.readIndex(leaderName));
+                new CommandBatcher(raft, "query-log-reader", () -> 0, (leaderName, _, _) -> raft.readIndex(leaderName));
         lease = new ReplicaLease(
                 Collections.max(List.of(MIN_LEASE_DURATION, appendTimeout.multipliedBy(2))),
                 System::nanoTime,
@@ -190,13 +191,23 @@ public final class QueryLog implements AutoCloseable {
      * command may still commit.
      */
     public CompletableFuture<?> append(Command command) {
+        return append(command, null);
+    }
+
+    /** Like {@link #append(Command)}. If another coordinator leads, its listener first gets the attachment. */
+    public CompletableFuture<?> append(Command command, @Nullable Attachment attachment) {
         Optional<String> refusal = command instanceof Command.Submit || command instanceof Command.ChangeViews
                 ? findRestoreReason()
                 : Optional.empty();
         if (refusal.isPresent()) {
             return CompletableFuture.failedFuture(new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, refusal.get()));
         }
-        return submitCommand(batcher, command);
+        return submitCommand(batcher, command, attachment);
+    }
+
+    /** The listener must not block. */
+    public void setAttachmentListener(Consumer<Attachment> listener) {
+        raft.setAttachmentListener(listener);
     }
 
     /**
@@ -213,11 +224,12 @@ public final class QueryLog implements AutoCloseable {
     }
 
     private CompletableFuture<?> startBarrier() {
-        return submitCommand(hasCaughtUp() ? readBatcher : batcher, new Command.Barrier());
+        return submitCommand(hasCaughtUp() ? readBatcher : batcher, new Command.Barrier(), null);
     }
 
-    private CompletableFuture<?> submitCommand(CommandBatcher target, Command command) {
-        CompletableFuture<Long> index = target.append(command);
+    private CompletableFuture<?> submitCommand(
+            CommandBatcher target, Command command, @Nullable Attachment attachment) {
+        CompletableFuture<Long> index = target.append(command, attachment);
         if (command instanceof Command.Submit) {
             Object key = new Object();
             pendingSubmissions.put(key, index);

@@ -1,7 +1,6 @@
 package dev.carpool.coordinator.log;
 
 import dev.carpool.coordinator.CoordinatorPeers;
-import dev.carpool.coordinator.log.RaftTransport.Payload;
 import dev.carpool.coordinator.log.RecoveryGate.PeerPosition;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.CpuStarvation;
@@ -29,6 +28,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -62,8 +62,8 @@ final class RaftNode implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
     private static final RaftGroupId GROUP_ID =
             RaftGroupId.valueOf(UUID.nameUUIDFromBytes("carpool-query-log".getBytes(StandardCharsets.UTF_8)));
-    private static final RpcMethod<Payload, LogIndex> APPEND =
-            new RpcMethod<>(MethodId.RAFT_FORWARD, Payload.class, LogIndex.class, Priority.DELTA);
+    private static final RpcMethod<ForwardedEntry, LogIndex> APPEND =
+            new RpcMethod<>(MethodId.RAFT_FORWARD, ForwardedEntry.class, LogIndex.class, Priority.DELTA);
     private static final RpcMethod<Empty, LogIndex> READ_INDEX =
             new RpcMethod<>(MethodId.RAFT_READ_INDEX, Empty.class, LogIndex.class, Priority.CONTROL);
     private static final RpcMethod<StoredSnapshot, LogRollbackDetector.Report> GET_POSITION = new RpcMethod<>(
@@ -93,7 +93,12 @@ final class RaftNode implements AutoCloseable {
     private volatile @Nullable Running running;
     private volatile boolean isDiskOutdated;
     private volatile boolean hasCaughtUp;
+    private volatile Consumer<Attachment> attachmentListener = _ -> {};
     private boolean isClosed;
+
+    /** An entry that a follower asks the leader to append. */
+    @SuppressWarnings("ArrayRecordComponent") // Requests are never compared.
+    record ForwardedEntry(byte[] bytes, List<Attachment> attachments) {}
 
     /** The index at which an entry committed. */
     record LogIndex(long index) {}
@@ -197,7 +202,10 @@ final class RaftNode implements AutoCloseable {
             throw e;
         }
         transport.registerHandlers(server, stateMachine, this::isStalled);
-        peers.getHandlers().registerAsync(APPEND, (request, call) -> appendLocally(request.bytes()));
+        peers.getHandlers().registerAsync(APPEND, (request, _) -> {
+            request.attachments().forEach(attachmentListener);
+            return appendLocally(request.bytes());
+        });
         peers.getHandlers().registerAsync(READ_INDEX, (_, _) -> readIndexLocally());
     }
 
@@ -247,6 +255,10 @@ final class RaftNode implements AutoCloseable {
                         .setLeaderTerm(lostMark.term() + LogRollbackDetector.TERM_INCREMENT)
                         .setLeaderCommit(RaftLog.INVALID_LOG_INDEX)
                         .build());
+    }
+
+    void setAttachmentListener(Consumer<Attachment> listener) {
+        attachmentListener = listener;
     }
 
     LogRollbackDetector getRollbackDetector() {
@@ -349,10 +361,10 @@ final class RaftNode implements AutoCloseable {
     }
 
     /** Sends an entry to the given leader. After a failure, the entry may or may not commit. */
-    CompletableFuture<LogIndex> append(String leaderName, byte[] entry) {
+    CompletableFuture<LogIndex> append(String leaderName, byte[] entry, List<Attachment> attachments) {
         return leaderName.equals(config.name())
                 ? appendLocally(entry)
-                : peers.call(leaderName, APPEND, new Payload(entry), CALL_TIMEOUT);
+                : peers.call(leaderName, APPEND, new ForwardedEntry(entry, attachments), CALL_TIMEOUT);
     }
 
     /** Returns an index at or after every entry that was committed before the call. It writes nothing. */

@@ -2,24 +2,29 @@ package dev.carpool.coordinator.query;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.carpool.coordinator.log.Attachment;
 import dev.carpool.coordinator.log.Submission;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.fairness.FairExecutor;
 import dev.carpool.core.fairness.Share;
+import dev.carpool.core.fairness.TaskClass;
 import dev.carpool.core.fairness.WorkOwner;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.sql.QueryDescription;
 import dev.carpool.sql.SqlCompiler;
+import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the compiler on one platform thread per core, fairly by user. Admission and the connection limit bound its queue. */
 final class CompilerPool implements AutoCloseable {
     private static final long STACK_BYTES = 16 << 20;
+    private static final long ADMITTED_RANK = -1;
     private static final Duration ADMITTED_EXPIRY = Duration.ofSeconds(10);
     private static final long MAX_ADMITTED_CHARACTERS = Runtime.getRuntime().maxMemory() / 256;
 
@@ -42,7 +47,8 @@ final class CompilerPool implements AutoCloseable {
             SqlCompiler compiler,
             SqlCompiler compilerWithoutDateKeys,
             SqlCompiler compilerWithoutPeriods,
-            Cache<Submission, CompiledQuery> admitted) {
+            Cache<Submission, CompiledQuery> admitted,
+            ForwardedCompilations forwarded) {
         Current(CatalogSnapshot catalog) {
             this(
                     catalog,
@@ -54,7 +60,38 @@ final class CompilerPool implements AutoCloseable {
                             .expireAfterWrite(ADMITTED_EXPIRY)
                             .maximumWeight(MAX_ADMITTED_CHARACTERS)
                             .weigher(CompilerPool::countCharacters)
-                            .build());
+                            .build(),
+                    new ForwardedCompilations(catalog));
+        }
+
+        CompiledQuery decodeOrCompile(Submission submission) {
+            Optional<SqlCompiler.Compilation> decoded = forwarded.findCompilation(submission);
+            if (decoded.isEmpty()) {
+                return compiler.compile(submission.sql(), submission.context());
+            }
+            Metrics.counter("carpool.compiler.forwarded").increment();
+            compiler.addCompilation(submission.sql(), submission.context(), decoded.get());
+            return decoded.get().query();
+        }
+
+        Optional<CompiledQuery> findCached(Submission submission) {
+            return compiler.findCached(submission.sql(), submission.context());
+        }
+
+        Admission compileForLeader(Submission submission) {
+            return findCached(submission).map(Admission::new).orElseGet(() -> {
+                SqlCompiler.Compilation compilation = compiler.compileUncached(submission.sql(), submission.context());
+                return new Admission(
+                        compilation.query(),
+                        forwarded.createAttachment(submission, compilation).orElse(null));
+            });
+        }
+    }
+
+    /** A query to admit. attachment is null unless it saves the leader a compilation. */
+    record Admission(CompiledQuery query, @Nullable Attachment attachment) {
+        Admission(CompiledQuery query) {
+            this(query, null);
         }
     }
 
@@ -67,23 +104,38 @@ final class CompilerPool implements AutoCloseable {
         return current.catalog;
     }
 
-    /** A cached query does not wait in the queue. */
+    /** A cached query does not wait in the queue. Any other overtakes its user's admissions, so that the hubs start on a burst early. */
     CompletableFuture<CompiledQuery> compile(Submission submission) {
-        return Optional.ofNullable(current.admitted.asMap().remove(submission))
-                .or(() -> current.compiler.findCached(submission.sql(), submission.context()))
-                .map(CompletableFuture::completedFuture)
-                .orElseGet(() -> CompletableFuture.supplyAsync(
-                        () -> current.compiler.compile(submission.sql(), submission.context()),
-                        getExecutor(submission.getShare())));
+        return compile(submission, ADMITTED_RANK);
     }
 
-    /** Like {@link #compile}, and keeps the result for the next call with that submission. */
-    CompletableFuture<CompiledQuery> compileForAdmission(Submission submission) {
+    private CompletableFuture<CompiledQuery> compile(Submission submission, long rank) {
         Current used = current;
-        return compile(submission).thenApply(compiled -> {
-            used.admitted.put(submission, compiled);
-            return compiled;
-        });
+        return Optional.ofNullable(used.admitted.asMap().remove(submission))
+                .or(() -> used.findCached(submission))
+                .map(CompletableFuture::completedFuture)
+                .orElseGet(() -> CompletableFuture.supplyAsync(
+                        () -> current.decodeOrCompile(submission), getExecutor(submission.getShare(), rank)))
+                .whenComplete((_, _) -> used.forwarded.removeAttachment(submission));
+    }
+
+    /** The leader keeps the result for the next call of {@link #compile} with that submission. A follower encodes a new one for the leader. */
+    CompletableFuture<Admission> compileForAdmission(Submission submission, boolean isLeader) {
+        Current used = current;
+        if (isLeader) {
+            return compile(submission, 0).thenApply(compiled -> {
+                used.admitted.put(submission, compiled);
+                return new Admission(compiled);
+            });
+        }
+        return used.findCached(submission)
+                .map(compiled -> CompletableFuture.completedFuture(new Admission(compiled)))
+                .orElseGet(() -> CompletableFuture.supplyAsync(
+                        () -> current.compileForLeader(submission), getExecutor(submission.getShare())));
+    }
+
+    void addAttachment(Attachment attachment) {
+        current.forwarded.addAttachment(attachment);
     }
 
     CompletableFuture<CompiledQuery> compileWithoutDateKeys(Submission submission) {
@@ -117,8 +169,12 @@ final class CompilerPool implements AutoCloseable {
     }
 
     private Executor getExecutor(Share share) {
+        return getExecutor(share, 0);
+    }
+
+    private Executor getExecutor(Share share, long rank) {
         return task -> {
-            var _ = executor.submit(new WorkOwner(share), () -> {
+            var _ = executor.submit(new WorkOwner(share), TaskClass.INTERACTIVE, rank, () -> {
                 task.run();
                 return true;
             });

@@ -91,6 +91,7 @@ public final class QueryService implements AutoCloseable {
                 log.getTable()::getActiveSlotsByUser,
                 LoadPoller.createLoad(log, QueryScheduler.LoadReport.EMPTY));
         compiler = new CompilerPool(config.catalog());
+        log.setAttachmentListener(compiler::addAttachment);
         namespaces = new Namespaces(
                 config.catalog(),
                 log,

@@ -233,7 +233,9 @@ final class QuerySubmitter {
                 .withLimits(UserLimits.parse(user.settings()));
         admission.reserveSlots(submission);
         try {
-            CompiledQuery compiled = CarpoolException.joinOrThrow(compiler.compileForAdmission(submission));
+            CompilerPool.Admission admitted = CarpoolException.joinOrThrow(compiler.compileForAdmission(
+                    submission, log.findLeaderTerm().isPresent()));
+            CompiledQuery compiled = admitted.query();
             if (request.isPast()) {
                 pastAccess.checkQuery(
                         requester,
@@ -244,7 +246,8 @@ final class QuerySubmitter {
                         request.pinnedVersion());
             }
             admission.admitCompiledQuery(submission, compiled);
-            CarpoolException.joinOrThrow(log.append(new Command.Submit(submission, log.getMinQueryId())));
+            CarpoolException.joinOrThrow(
+                    log.append(new Command.Submit(submission, log.getMinQueryId()), admitted.attachment()));
         } finally {
             admission.releaseSlots(submission);
         }

@@ -98,7 +98,7 @@ class QueryLogTest {
             node.start();
             node.close();
 
-            assertThat(node.append(config.name(), LogFormat.encodeEntry(List.of()))
+            assertThat(node.append(config.name(), LogFormat.encodeEntry(List.of()), List.of())
                             .handle((_, error) -> CarpoolException.from(error).getCode())
                             .join())
                     .isEqualTo(ErrorCode.CANNOT_CONNECT_NOW);

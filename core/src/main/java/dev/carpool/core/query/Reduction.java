@@ -1,5 +1,6 @@
 package dev.carpool.core.query;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.AggregateRows;
@@ -25,6 +26,7 @@ import java.util.stream.Stream;
 public record Reduction(
         Basis basis, List<Integer> fragmentIndexes, Expression key, boolean isDateColumn, CompiledQuery keyQuery) {
     /** Why the other values of the key cannot affect the answer. */
+    @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "@")
     public sealed interface Basis {}
 
     /**
