@@ -21,6 +21,7 @@ import dev.carpool.storage.columnar.ColumnAggregator;
 import dev.carpool.storage.columnar.ColumnBlock;
 import dev.carpool.storage.columnar.LookupTables;
 import dev.carpool.storage.columnar.UnsupportedAggregationException;
+import dev.carpool.storage.columnar.ValueDictionary;
 import dev.carpool.storage.columnar.ValueSet;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
@@ -74,7 +75,7 @@ public final class AggregateFormat {
      */
     public AggregateFormat(ScanSource.StoredRows table, AggregateDefinition definition, int periodLength) {
         if (!isMaintainable(table, definition.measures())) {
-            throw new UnsupportedAggregationException("The distinct counts cannot be maintained");
+            throw new UnsupportedAggregationException("The measures cannot be maintained");
         }
         this.definition = definition;
         this.periodLength = periodLength;
@@ -124,9 +125,12 @@ public final class AggregateFormat {
         return definition;
     }
 
-    /** Distinct counts are maintained by counting the rows of each affected value again, so they must share one column. */
+    /** Extremes must be integers. Distinct counts are maintained by counting the rows of each affected value again, so they must share one column. */
     public static boolean isMaintainable(ScanSource.StoredRows table, Collection<Measure> measures) {
         Column counted = findCountedColumn(measures);
+        if (!measures.stream().allMatch(measure -> ValueDictionary.isOrderedInteger(measure.getType()))) {
+            return false;
+        }
         return measures.stream().noneMatch(Shape::isDistinct)
                 || (counted != null
                         && counted.type().isInteger()

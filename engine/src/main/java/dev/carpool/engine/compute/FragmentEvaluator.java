@@ -38,6 +38,7 @@ import dev.carpool.storage.columnar.ColumnAggregator;
 import dev.carpool.storage.columnar.GroupedValues;
 import dev.carpool.storage.columnar.LookupTables;
 import dev.carpool.storage.columnar.UnsupportedAggregationException;
+import dev.carpool.storage.columnar.ValueDictionary;
 import dev.carpool.storage.segment.ColumnBatches;
 import dev.carpool.storage.segment.PatchedRows;
 import dev.carpool.storage.segment.RowIndex;
@@ -446,6 +447,11 @@ public final class FragmentEvaluator implements AutoCloseable {
 
     private List<byte[]> evaluateTable(Request request, ScanSource.StoredRows table, RequestTasks tasks) {
         AggregateDefinition fragment = request.fragment();
+        if (caches.isRetaining()
+                && request.replicas() != null
+                && fragment.measures().stream().anyMatch(measure -> ValueDictionary.isTextType(measure.getType()))) {
+            throw new UnsupportedAggregationException("Aggregates can have a text as a key, but not as an extreme");
+        }
         ColumnarEvaluation evaluation = createEvaluation(table.context(), tasks, tasks::encodeChunk);
         try (TablePlanner planner = caches.isRetaining() ? materialization.findPlanner(table, request, tasks) : null) {
             return evaluation.run(planner != null ? planner : () -> planRows(table, fragment, request));

@@ -59,7 +59,7 @@ public final class Preaggregation {
         return sharedAggregate;
     }
 
-    /** Returns whether the engine can evaluate all expressions of the fragment itself. */
+    /** Returns whether the preaggregation has all expressions and measures of the fragment, other than distinct counts. */
     public boolean isFragmentSupported() {
         return isSupported(table, fragment.keys(), fragment.measures())
                 && isSupported(table, fragment.predicate(), List.of());
@@ -167,10 +167,10 @@ public final class Preaggregation {
 
     private static boolean isSupported(ScanSource.StoredRows table, List<Expression> keys, List<Measure> measures) {
         try {
-            var _ = table.plan(
-                    new AggregateDefinition(new Source.Table(table.table()), List.of(), keys, measures),
-                    table.context().references());
-            return true;
+            return !table.plan(
+                            new AggregateDefinition(new Source.Table(table.table()), List.of(), keys, measures),
+                            table.context().references())
+                    .usesCombinationsOrCodedExtremes();
         } catch (UnsupportedAggregationException e) {
             return false;
         }

@@ -60,7 +60,7 @@ class PreaggregatedEvaluationTest {
                         "SELECT region || channel, count(DISTINCT (site_id, receipt))" + JOINS + " GROUP BY 1",
                         "SELECT count(DISTINCT (site_id, channel || product)) FROM sales WHERE channel IS NOT NULL",
                         "SELECT category, sum(amount) FILTER (WHERE country < region)" + JOINS + " GROUP BY 1",
-                        "SELECT day, max(abs(ratio)), min(amount) FROM sales GROUP BY 1")
+                        "SELECT day, max(abs(ratio)), min(amount::real), min(amount) FROM sales GROUP BY 1")
                 .forEach(this::assertMatchesSql);
 
         assertThat(reads.countSqlScans()).isZero();

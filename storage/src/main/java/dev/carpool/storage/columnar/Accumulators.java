@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntBinaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -159,8 +160,8 @@ final class Accumulators {
             long[] vector = ScanCursor.borrowVector();
             evaluateTerm(cursor, runs, siteId, positions, index, vector);
             switch (terms.get(index).kind()) {
-                case MIN -> addExtremes(values, index, positions, vector, -1, cursor.count);
-                case MAX -> addExtremes(values, index, positions, vector, 1, cursor.count);
+                case MIN -> addExtremes(index, positions, vector, -1, cursor.count);
+                case MAX -> addExtremes(index, positions, vector, 1, cursor.count);
                 default -> values[onlyPosition + index] += sumAccepted(vector, positions, cursor.count);
             }
             ScanCursor.returnVector(vector);
@@ -188,11 +189,15 @@ final class Accumulators {
     /** Returns one term of some groups. Counts and sums are multiplied by sign. */
     long[] readTerm(int termIndex, int[] groups, int sign) {
         Measure.Kind kind = terms.get(termIndex).kind();
+        ValueDictionary dictionary = terms.get(termIndex).dictionary();
         long origin = (kind == Measure.Kind.MIN || kind == Measure.Kind.MAX) ? PackedColumn.NULL : 0;
-        long factor = origin == 0 ? sign : kind == Measure.Kind.MIN ? -1 : 1;
+        long factor = origin == 0 ? sign : (kind == Measure.Kind.MIN && dictionary == null) ? -1 : 1;
         long[] result = new long[groups.length];
         for (int row = 0; row < result.length; row++) {
             result[row] = (values[groups[row] * stride + termIndex] + origin) * factor;
+        }
+        if (dictionary != null) {
+            dictionary.encodeNulls(result, result.length);
         }
         return result;
     }
@@ -284,8 +289,29 @@ final class Accumulators {
         return sum;
     }
 
+    /** The minimum of codes is not negated. */
+    private void addExtremes(int termIndex, long[] positions, long[] vector, int sign, int count) {
+        ValueDictionary dictionary = terms.get(termIndex).dictionary();
+        if (dictionary == null) {
+            addExtremeNumbers(values, termIndex, positions, vector, sign, count);
+            return;
+        }
+        IntBinaryOperator order = dictionary.createComparator();
+        for (int row = 0; row < count; row++) {
+            int position = (int) positions[row] + termIndex;
+            long code = vector[row];
+            long extreme = values[position] + PackedColumn.NULL;
+            if (code != extreme
+                    && code != PackedColumn.NULL
+                    && (extreme == PackedColumn.NULL || order.applyAsInt((int) code, (int) extreme) * sign > 0)) {
+                values[position] = code - PackedColumn.NULL;
+            }
+        }
+    }
+
     /** NULL is its own negation, and less than every number. */
-    private static void addExtremes(long[] values, int offset, long[] positions, long[] vector, long sign, int count) {
+    private static void addExtremeNumbers(
+            long[] values, int offset, long[] positions, long[] vector, long sign, int count) {
         for (int row = 0; row < count; row++) {
             int position = (int) positions[row] + offset;
             long candidate = vector[row] * sign;

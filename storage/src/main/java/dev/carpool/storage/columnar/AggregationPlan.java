@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,11 +62,17 @@ public final class AggregationPlan {
      *
      * @param arguments several only for COUNT_DISTINCT
      * @param countedName the column of a COUNT_DISTINCT whose only argument is a column of numbers
+     * @param dictionary that of a MIN or MAX whose argument and result are codes
      */
     record Term(
             Measure.Kind kind,
             List<RowFunction> arguments,
-            @Nullable String countedName) {}
+            @Nullable String countedName,
+            @Nullable ValueDictionary dictionary) {
+        Term(Measure.Kind kind, List<RowFunction> arguments, @Nullable String countedName) {
+            this(kind, arguments, countedName, null);
+        }
+    }
 
     AggregationPlan(
             Rollup rollup,
@@ -147,6 +154,22 @@ public final class AggregationPlan {
         return !steps.numberKeys().isEmpty();
     }
 
+    /** Returns whether it evaluates a combination of operands, which fails if they have many values, or compares codes. */
+    public boolean usesCombinationsOrCodedExtremes() {
+        return steps.terms().stream().anyMatch(term -> term.dictionary() != null)
+                || Stream.of(
+                                steps.parts().stream().map(KeyPart::codes),
+                                steps.numberKeys().stream(),
+                                steps.terms().stream().flatMap(term -> term.arguments().stream()))
+                        .flatMap(Function.identity())
+                        .anyMatch(AggregationPlan::hasCombination);
+    }
+
+    private static boolean hasCombination(RowFunction function) {
+        return function instanceof RowFunction.Combined
+                || function.getOperands().stream().anyMatch(AggregationPlan::hasCombination);
+    }
+
     public boolean countsDistinctValues() {
         return steps.terms().stream().anyMatch(term -> term.kind() == Measure.Kind.COUNT_DISTINCT);
     }
@@ -203,8 +226,11 @@ public final class AggregationPlan {
     /** Returns null for an output column of numbers. */
     @Nullable
     ValueDictionary findOutputDictionary(int columnIndex) {
-        KeySource key = columnIndex < steps.keys().size() ? steps.keys().get(columnIndex) : null;
-        return (key == null || key.partIndex() < 0)
+        if (columnIndex >= steps.keys().size()) {
+            return steps.terms().get(columnIndex - steps.keys().size()).dictionary();
+        }
+        KeySource key = steps.keys().get(columnIndex);
+        return key.partIndex() < 0
                 ? null
                 : steps.parts().get(key.partIndex()).map().getKeyValues(key.keyIndex());
     }
@@ -213,12 +239,12 @@ public final class AggregationPlan {
         Set<String> codedNames = new HashSet<>();
         Map<String, ValueDictionary> dictionaries = new HashMap<>();
         dictionaries.put(AggregateRows.SITE.name(), layout.getDictionary(AggregateRows.SITE.name()));
-        for (int index = 0; index < steps.keys().size(); index++) {
+        for (int index = 0; index < outputNames.size(); index++) {
             ValueDictionary dictionary = findOutputDictionary(index);
             if (dictionary != null) {
                 codedNames.add(outputNames.get(index));
                 dictionaries.put(outputNames.get(index), dictionary);
-            } else if (rollup.keys().get(index) instanceof Column column) {
+            } else if (index < steps.keys().size() && rollup.keys().get(index) instanceof Column column) {
                 dictionaries.put(outputNames.get(index), layout.getDictionary(column.name()));
             }
         }

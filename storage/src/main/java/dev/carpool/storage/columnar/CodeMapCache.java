@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +48,11 @@ final class CodeMapCache {
 
     /** Dictionaries compare by identity. In expressions, the column with the input's values has ARGUMENT_NAME. */
     private record Key(
-            Class<?> type, ValueDictionary input, List<Expression> conjuncts, List<Expression> keys, Version version) {}
+            Class<?> type,
+            List<ValueDictionary> inputs,
+            List<Expression> conjuncts,
+            List<Expression> keys,
+            Version version) {}
 
     /** The last change of the columns that expressions look up. */
     private record Version(long incarnation, long changeVersion) {
@@ -83,7 +88,7 @@ final class CodeMapCache {
 
     /** Returns the dictionary that all columns with one name and type share. After an eviction it is a new one. */
     ValueDictionary getDictionary(Column column) {
-        return getOutput(booleans, column);
+        return getOutput(List.of(), column);
     }
 
     /** Returns the map of conjuncts and keys that read no other column than {@code column}. */
@@ -104,7 +109,7 @@ final class CodeMapCache {
         return getOrCreate(
                 new Key(
                         TupleMap.class,
-                        input,
+                        List.of(input),
                         toArgumentExpressions(conjuncts, column),
                         toArgumentExpressions(keys, column),
                         getVersion(Stream.concat(conjuncts.stream(), keys.stream()), tables)),
@@ -126,21 +131,46 @@ final class CodeMapCache {
         ExpressionMap map = getOrCreate(
                 new Key(
                         ExpressionMap.class,
-                        values,
+                        List.of(values),
                         List.of(),
                         List.of(function),
                         getVersion(Stream.of(function), tables)),
                 ExpressionMap.class,
-                () -> new ExpressionMap(
-                        database, catalog, toArgument(operand), function, values, getOutput(values, function)));
+                () -> new ExpressionMap(values, createQuery(List.of(values), List.of(toArgument(operand)), function)));
         return new CodedExpression(
                 Stream.concat(source.maps().stream(), Stream.of(map)).toList(), map.output);
     }
 
-    /** All versions of a function share their results' dictionary, so that the maps over it stay valid. */
-    private ValueDictionary getOutput(ValueDictionary input, Expression function) {
+    /** Returns the map of an expression whose columns are all within the operands. Each input has the values of one operand. */
+    CombinationMap getCombinationMap(
+            List<Expression> operands,
+            List<ValueDictionary> inputs,
+            Expression expression,
+            @Nullable LookupTables tables) {
+        List<Column> arguments = IntStream.range(0, operands.size())
+                .mapToObj(index ->
+                        new Column(ARGUMENT_NAME + index, operands.get(index).type()))
+                .toList();
+        Expression function = replaceOperands(expression, operands, arguments);
         return getOrCreate(
-                new Key(ValueDictionary.class, input, List.of(), List.of(function), Version.NONE),
+                new Key(
+                        CombinationMap.class,
+                        inputs,
+                        List.of(),
+                        List.of(function),
+                        getVersion(Stream.of(function), tables)),
+                CombinationMap.class,
+                () -> new CombinationMap(inputs, createQuery(inputs, arguments, function)));
+    }
+
+    private DictionaryQuery createQuery(List<ValueDictionary> inputs, List<Column> arguments, Expression function) {
+        return new DictionaryQuery(database, catalog, arguments, function, getOutput(inputs, function));
+    }
+
+    /** All versions of a function share their results' dictionary, so that the maps over it stay valid. */
+    private ValueDictionary getOutput(List<ValueDictionary> inputs, Expression function) {
+        return getOrCreate(
+                new Key(ValueDictionary.class, inputs, List.of(), List.of(function), Version.NONE),
                 ValueDictionary.class,
                 () -> new ValueDictionary(function.type()));
     }
@@ -178,9 +208,15 @@ final class CodeMapCache {
     }
 
     private static Expression toArgumentExpression(Expression expression, Expression operand) {
-        return expression.equals(operand)
-                ? toArgument(operand)
-                : expression.mapChildren(child -> toArgumentExpression(child, operand));
+        return replaceOperands(expression, List.of(operand), List.of(toArgument(operand)));
+    }
+
+    private static Expression replaceOperands(
+            Expression expression, List<Expression> operands, List<Column> arguments) {
+        int index = operands.indexOf(expression);
+        return index >= 0
+                ? arguments.get(index)
+                : expression.mapChildren(child -> replaceOperands(child, operands, arguments));
     }
 
     private static Column toArgument(Expression operand) {
@@ -199,13 +235,21 @@ final class CodeMapCache {
                 .orElse(Version.NONE);
     }
 
+    private static long countEntries(List<ValueDictionary> inputs) {
+        return inputs.size() == 1
+                ? inputs.getFirst().size()
+                : (long) Math.min(CombinationMap.MAX_COMBINATION_COUNT, CombinationMap.countCombinations(inputs));
+    }
+
     /** An entry may be all that keeps its input alive, so it is charged for a large input, and for any text. */
     private static int estimateBytes(Key key, Object value) {
-        ValueDictionary input = key.input();
         long ownBytes = value instanceof ValueDictionary output
                 ? output.getByteCount()
-                : Integer.BYTES * (1L + key.keys().size()) * input.size();
-        long inputBytes = input.size() > MAX_UNCHARGED_VALUES ? input.getByteCount() : input.getTextBytes();
+                : Integer.BYTES * (1L + key.keys().size()) * countEntries(key.inputs());
+        long inputBytes = 0;
+        for (ValueDictionary input : key.inputs()) {
+            inputBytes += input.size() > MAX_UNCHARGED_VALUES ? input.getByteCount() : input.getTextBytes();
+        }
         return (int) Math.min(Integer.MAX_VALUE, ENTRY_OVERHEAD_BYTES + ownBytes + inputBytes);
     }
 }

@@ -24,9 +24,6 @@ record CodedExpression(List<ExpressionMap> maps, ValueDictionary values) {
     /** Like {@link #mapCodes}, but writes the result's numbers. */
     void mapToNumbers(long[] codes, int count, int codeCount, @Nullable LookupTables tables) {
         mapCodes(codes, count, codeCount, tables);
-        long[] numbers = values.getNumbers();
-        for (int index = 0; index < count; index++) {
-            codes[index] = numbers[(int) codes[index]];
-        }
+        values.replaceWithNumbers(codes, count);
     }
 }

@@ -16,19 +16,23 @@ import dev.carpool.storage.columnar.RowFunction.Operator;
 import dev.carpool.storage.columnar.RowFunction.UnaryOperator;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Compiles one roll-up. An expression over one coded column becomes a map of its codes. Java evaluates the others, as far
- * as {@link FunctionCompiler} can. A column of numbers is coded in addition if neither works.
+ * as {@link FunctionCompiler} can. If neither works, a single column of numbers is coded in addition, and an expression
+ * over several columns becomes a map of the combinations of its operands.
  */
 final class PlanCompiler {
     private static final Column CONDITION = new Column("$condition", SqlType.BOOLEAN);
+    private static final int MAX_COMBINED_OPERAND_COUNT = 8;
 
     private final CodeMapCache maps;
     private final BlockLayout layout;
@@ -38,11 +42,23 @@ final class PlanCompiler {
     /** The columns that stand for a time bucket of a timestamp column. */
     private final Map<Column, ColumnForm> bucketForms = new HashMap<>();
 
-    private final FunctionCompiler functions =
-            new FunctionCompiler(this::findOperand, expression -> findMapped(expression, false));
+    /** Without it, each enclosing expression would try these again. */
+    private final Set<Expression> uncombinableExpressions = new HashSet<>();
 
-    /** The conjuncts and keys over one operand, which is a coded column, or a condition or branch index that Java evaluates. */
+    private final FunctionCompiler functions = new FunctionCompiler(this::findOperand, this::findMappedNumber);
+
+    /**
+     * The conjuncts and keys over one operand, which is a coded column, a condition or branch index that Java evaluates,
+     * or a combination that is no integer.
+     */
     private record OperandUses(List<Expression> conjuncts, List<Expression> keys) {}
+
+    /** A function that returns codes, also for NULL. */
+    private record Codes(RowFunction function, ValueDictionary dictionary) {
+        RowFunction withNulls() {
+            return new RowFunction.NullableCodes(function, dictionary);
+        }
+    }
 
     PlanCompiler(CodeMapCache maps, BlockLayout layout, @Nullable LookupTables tables) {
         this.maps = maps;
@@ -63,11 +79,15 @@ final class PlanCompiler {
         List<RowFunction> numberKeys = new ArrayList<>();
         for (Expression key : insertBuckets(rollup.keys())) {
             LabelCase labels = needsMap(key) ? null : LabelCase.find(key);
-            if (labels != null || key.type().equals(SqlType.BOOLEAN) || needsMap(key)) {
+            if (labels != null
+                    || key.type().equals(SqlType.BOOLEAN)
+                    || needsMap(key)
+                    || !ValueDictionary.isOrderedInteger(key.type())) {
                 Expression operand = labels != null ? labels.branchIndex() : chooseOperand(key);
                 List<Expression> operandKeys = getUses(usesByOperand, operand).keys();
                 keys.add(new KeySource(List.copyOf(usesByOperand.keySet()).indexOf(operand), operandKeys.size()));
-                operandKeys.add(labels != null ? labels.label() : operand instanceof Column ? key : CONDITION);
+                operandKeys.add(
+                        labels != null ? labels.label() : operand instanceof Column ? key : getResultColumn(key));
             } else {
                 keys.add(new KeySource(-1, numberKeys.size()));
                 numberKeys.add(compileNumber(key));
@@ -94,6 +114,11 @@ final class PlanCompiler {
                 maxBytes);
     }
 
+    /** Returns the column that stands for the result of an operand. It is {@link #CONDITION} for a boolean. */
+    private static Column getResultColumn(Expression operand) {
+        return new Column(CONDITION.name(), operand.type());
+    }
+
     private KeyPart compilePart(Expression operand, OperandUses uses) {
         if (operand instanceof Column column) {
             int inputIndex = addInput(getCodedForm(column));
@@ -101,6 +126,14 @@ final class PlanCompiler {
                     new RowFunction.Input(inputIndex),
                     layout.isConstant(column.name()) ? inputIndex : -1,
                     maps.getTupleMap(column, getDictionary(column), uses.conjuncts(), uses.keys(), tables));
+        }
+        if (!ValueDictionary.isOrderedInteger(operand.type())) {
+            Codes codes = compileCodes(operand);
+            return new KeyPart(
+                    codes.function(),
+                    -1,
+                    maps.getTupleMap(
+                            getResultColumn(operand), codes.dictionary(), uses.conjuncts(), uses.keys(), tables));
         }
         if (!operand.type().equals(SqlType.BOOLEAN)) {
             return new KeyPart(
@@ -124,10 +157,12 @@ final class PlanCompiler {
         Column partial = term.partial();
         Measure.Kind kind = term.kind();
         if (kind == Measure.Kind.MIN || kind == Measure.Kind.MAX) {
-            return new Term(
-                    kind,
-                    List.of(applyFilter(filter, compileNumber(partial != null ? partial : arguments.getFirst()))),
-                    null);
+            Expression value = partial != null ? partial : arguments.getFirst();
+            if (!ValueDictionary.hasComparator(type)) {
+                return new Term(kind, List.of(applyFilter(filter, compileNumber(value))), null);
+            }
+            Codes codes = compileCodes(value);
+            return new Term(kind, List.of(applyFilter(filter, codes.withNulls())), null, codes.dictionary());
         }
         if (kind == Measure.Kind.COUNT_DISTINCT && partial == null) {
             String countedName =
@@ -169,14 +204,71 @@ final class PlanCompiler {
         return (ValueDictionary.isOrderedInteger(expression.type())
                         || expression.type().hasDistinctEqualValues())
                 ? compileNumber(expression)
-                : require(findMapped(expression, true), List.of(expression));
+                : compileCodes(expression).withNulls();
     }
 
     private RowFunction compileNumber(Expression expression) {
         return require(functions.findNumber(expression), List.of(expression));
     }
 
-    private static RowFunction require(@Nullable RowFunction function, List<Expression> expressions) {
+    private Codes compileCodes(Expression expression) {
+        RowFunction.Mapped mapped = findMapped(expression, true);
+        if (mapped != null) {
+            return new Codes(mapped, mapped.expression().values());
+        }
+        RowFunction.Combined combined = require(findCombined(expression, false), List.of(expression));
+        return new Codes(combined, combined.map().output);
+    }
+
+    private @Nullable RowFunction findMappedNumber(Expression expression) {
+        RowFunction mapped = findMapped(expression, false);
+        return mapped != null ? mapped : findCombined(expression, true);
+    }
+
+    private RowFunction.@Nullable Combined findCombined(Expression expression, boolean returnsNumbers) {
+        if (uncombinableExpressions.contains(expression)) {
+            return null;
+        }
+        Map<Expression, Codes> operands = new LinkedHashMap<>();
+        boolean hasOperands = collectOperands(expression, operands);
+        List<ValueDictionary> dictionaries =
+                operands.values().stream().map(Codes::dictionary).toList();
+        if (!hasOperands || CombinationMap.countCombinations(dictionaries) > CombinationMap.MAX_COMBINATION_COUNT) {
+            uncombinableExpressions.add(expression);
+            return null;
+        }
+        return new RowFunction.Combined(
+                operands.values().stream().map(Codes::function).toList(),
+                maps.getCombinationMap(List.copyOf(operands.keySet()), dictionaries, expression, tables),
+                returnsNumbers);
+    }
+
+    /**
+     * Adds the outermost conditions, and expressions of one column, below an expression. Returns false if they are too many, or
+     * if one is a number that would need a dictionary only for this.
+     */
+    private boolean collectOperands(Expression expression, Map<Expression, Codes> operands) {
+        for (Expression child : expression.getChildren()) {
+            if (Expressions.streamColumns(child).findAny().isEmpty() || operands.containsKey(child)) {
+                continue;
+            }
+            if (operands.size() == MAX_COMBINED_OPERAND_COUNT) {
+                return false;
+            }
+            RowFunction condition = child.type().equals(SqlType.BOOLEAN) ? functions.findNumber(child) : null;
+            if (condition != null) {
+                operands.put(
+                        child, new Codes(new RowFunction.Unary(UnaryOperator.BOOLEAN_CODE, condition), maps.booleans));
+            } else if (needsMap(child)) {
+                operands.put(child, compileCodes(child));
+            } else if (findOnlyColumn(child) != null || !collectOperands(child, operands)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static <T extends RowFunction> T require(@Nullable T function, List<Expression> expressions) {
         if (function == null) {
             throw new UnsupportedAggregationException("Cannot evaluate expressions="
                     + expressions.stream().map(Expressions::toSql).toList());
@@ -194,7 +286,7 @@ final class PlanCompiler {
                 : null;
     }
 
-    private @Nullable RowFunction findMapped(Expression expression, boolean returnsCodes) {
+    private RowFunction.@Nullable Mapped findMapped(Expression expression, boolean returnsCodes) {
         Column column = findOnlyColumn(expression);
         return column == null
                 ? null

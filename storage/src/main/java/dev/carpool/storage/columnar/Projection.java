@@ -95,6 +95,9 @@ final class Projection extends BlockScan {
     private void evaluateTerm(Term term, long[] output, long[] scratch) {
         if (term.kind() != Measure.Kind.COUNT_DISTINCT) {
             term.arguments().getFirst().evaluate(cursor, output);
+            if (term.dictionary() != null) {
+                term.dictionary().encodeNulls(output, cursor.count);
+            }
             return;
         }
         Arrays.fill(output, 0, cursor.count, 1);

@@ -31,10 +31,12 @@ sealed interface RowFunction {
     default List<RowFunction> getOperands() {
         return switch (this) {
             case Constant _, Input _, Mapped _ -> List.of();
+            case NullableCodes nullable -> List.of(nullable.codes());
             case Unary unary -> List.of(unary.operand());
             case Scalar scalar -> List.of(scalar.operand());
             case Membership membership -> List.of(membership.operand());
             case Binary binary -> List.of(binary.left(), binary.right());
+            case Combined combined -> combined.operands();
             case Quotient quotient -> List.of(quotient.dividend(), quotient.divisor());
             case Choice choice -> List.of(choice.condition(), choice.ifTrue(), choice.otherwise());
         };
@@ -86,12 +88,11 @@ sealed interface RowFunction {
             }
             if (returnsCodes) {
                 expression.mapCodes(output, count, getCodeCount(cursor), cursor.tables);
-                PackedColumn.replace(output, count, expression.values().getNullCode(), PackedColumn.NULL);
             } else {
                 expression.mapToNumbers(output, count, getCodeCount(cursor), cursor.tables);
             }
             Arrays.fill(output, count, Math.max(count, cursor.count), output[0]);
-            return expression.values().getNullCode() >= 0;
+            return !returnsCodes && expression.values().getNullCode() >= 0;
         }
 
         @Override
@@ -105,6 +106,62 @@ sealed interface RowFunction {
 
         private int getCodeCount(ScanCursor cursor) {
             return (int) cursor.columns[inputIndex].maximum + 1;
+        }
+    }
+
+    /**
+     * An expression over several operands with few values.
+     *
+     * @param operands return codes of the map's inputs
+     * @param returnsNumbers whether to return the results themselves, instead of their codes
+     */
+    record Combined(List<RowFunction> operands, CombinationMap map, boolean returnsNumbers) implements RowFunction {
+        @Override
+        public boolean evaluate(ScanCursor cursor, long[] output) {
+            CombinationMap.Table table = map.getTable(cursor.tables);
+            int count = cursor.count;
+            VectorOperations.fill(output, count, 0);
+            long[] codes = ScanCursor.borrowVector();
+            for (int index = 0; index < operands.size(); index++) {
+                operands.get(index).evaluate(cursor, codes);
+                VectorOperations.appendDigits(output, table.codeCounts()[index], codes, count);
+            }
+            ScanCursor.returnVector(codes);
+            int[] entries = table.entries();
+            for (int row = 0; row < count; row++) {
+                output[row] = entries[(int) output[row]];
+            }
+            if (returnsNumbers) {
+                map.output.replaceWithNumbers(output, count);
+            }
+            return returnsNumbers && map.output.getNullCode() >= 0;
+        }
+
+        @Override
+        public double getMagnitude(ScanCursor cursor) {
+            // This adds the block's operands to their dictionaries, and then its results to theirs.
+            for (RowFunction operand : operands) {
+                if (!Double.isFinite(operand.getMagnitude(cursor))) {
+                    return Double.POSITIVE_INFINITY;
+                }
+            }
+            map.getTable(cursor.tables);
+            return returnsNumbers ? map.output.getMagnitude() : Math.max(0, map.output.size() - 1);
+        }
+    }
+
+    /** Replaces the code of NULL by NULL. */
+    record NullableCodes(RowFunction codes, ValueDictionary dictionary) implements RowFunction {
+        @Override
+        public boolean evaluate(ScanCursor cursor, long[] output) {
+            codes.evaluate(cursor, output);
+            PackedColumn.replace(output, cursor.count, dictionary.getNullCode(), PackedColumn.NULL);
+            return true;
+        }
+
+        @Override
+        public double getMagnitude(ScanCursor cursor) {
+            return codes.getMagnitude(cursor);
         }
     }
 

@@ -59,7 +59,7 @@ final class RunSelection {
             if (term.arguments().stream().allMatch(argument -> collectBitmaps(argument, cursor, termBitmaps))) {
                 constantTerms.set(index);
                 bitmaps.addAll(termBitmaps);
-            } else if (term.kind() == Measure.Kind.COUNT_DISTINCT) {
+            } else if (term.kind() == Measure.Kind.COUNT_DISTINCT || term.dictionary() != null) {
                 return null;
             }
         }

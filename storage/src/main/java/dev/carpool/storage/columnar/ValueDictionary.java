@@ -10,8 +10,10 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.IntBinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -175,6 +177,53 @@ public final class ValueDictionary {
                     "A value is not a 64-bit integer: type=" + type.getDuckDbType(), type.isExactNumber());
         }
         return numbers;
+    }
+
+    /** Replaces the first count codes by their {@link #getNumbers numbers}. */
+    void replaceWithNumbers(long[] codes, int count) {
+        long[] source = getNumbers();
+        for (int index = 0; index < count; index++) {
+            codes[index] = source[(int) codes[index]];
+        }
+    }
+
+    /** Replaces NULL among the first count codes by a code. */
+    void encodeNulls(long[] codes, int count) {
+        if (nullCode < 0) {
+            addValues(this::addNull);
+        }
+        PackedColumn.replace(codes, count, PackedColumn.NULL, nullCode);
+    }
+
+    /** Returns whether {@link #createComparator} supports a type. */
+    static boolean hasComparator(SqlType type) {
+        return type.hasDistinctEqualValues() ? !isTextType(type) : type.equals(SqlType.TEXT);
+    }
+
+    /** Compares the values of two existing codes other than NULL's. Text is ordered by code points, and NaN is the greatest number. */
+    synchronized IntBinaryOperator createComparator() {
+        long[] bits = numbers;
+        @Nullable String[] strings = texts;
+        return switch (type.kind()) {
+            case REAL ->
+                (first, second) -> Float.compare(
+                        Float.intBitsToFloat((int) bits[first]), Float.intBitsToFloat((int) bits[second]));
+            case DOUBLE ->
+                (first, second) ->
+                        Double.compare(Double.longBitsToDouble(bits[first]), Double.longBitsToDouble(bits[second]));
+            default ->
+                (first, second) -> compareCodePoints(
+                        Objects.requireNonNull(strings[first]), Objects.requireNonNull(strings[second]));
+        };
+    }
+
+    private static int compareCodePoints(String first, String second) {
+        for (int index = 0; index < Math.min(first.length(), second.length()); index++) {
+            if (first.charAt(index) != second.charAt(index)) {
+                return Integer.compare(first.codePointAt(index), second.codePointAt(index));
+            }
+        }
+        return Integer.compare(first.length(), second.length());
     }
 
     /** Replaces each code by its number, or by the hash of its text. */

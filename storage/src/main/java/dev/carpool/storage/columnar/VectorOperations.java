@@ -56,6 +56,13 @@ final class VectorOperations {
         }
     }
 
+    /** Appends a lowest digit to each value. */
+    static void appendDigits(long[] values, long radix, long[] digits, int count) {
+        for (int index = 0; index < count; index++) {
+            values[index] = values[index] * radix + digits[index];
+        }
+    }
+
     /** Returns the number of flags that are 1. */
     static long countFlags(long[] flags, int count) {
         long sum = 0;
