@@ -32,6 +32,7 @@ public record ColumnForm(
             }
         }
         long[] values = stored.getStoredValues();
+        RunBitmap runs = stored.runs;
         if (source != null && dictionary != null && bucket == null) {
             replaceByEntries(
                     values, values.length, dictionary.encode(source.decode(LongIndex.replaceWithIndexes(values))));
@@ -47,12 +48,15 @@ public record ColumnForm(
             }
             if (bucket != null) {
                 bucket.apply(values);
+                // Many consecutive receipts have the same hour.
+                runs = runs == null ? null : runs.mergeEqualRuns(values);
+                values = runs == null ? values : Arrays.copyOf(values, runs.getRunCount());
             }
             if (dictionary != null) {
                 dictionary.encodeNumbers(values);
             }
         }
-        return PackedColumn.pack(values, dictionary, stored.runs);
+        return PackedColumn.pack(values, dictionary, runs);
     }
 
     /** Returns null unless the dictionary's numbers are dense, and include those of the column. */

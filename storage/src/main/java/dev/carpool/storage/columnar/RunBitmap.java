@@ -80,6 +80,23 @@ public final class RunBitmap {
         return values;
     }
 
+    /** Returns these runs without the starts of those whose value equals the previous one's, and moves the remaining values to the start of runValues. */
+    RunBitmap mergeEqualRuns(long[] runValues) {
+        long[] merged = words.clone();
+        int run = 0;
+        int keptCount = 0;
+        for (int index = 0; index < words.length; index++) {
+            for (long bits = words[index]; bits != 0; bits &= bits - 1, run++) {
+                if (keptCount > 0 && runValues[run] == runValues[keptCount - 1]) {
+                    merged[index] ^= Long.lowestOneBit(bits);
+                } else {
+                    runValues[keptCount++] = runValues[run];
+                }
+            }
+        }
+        return new RunBitmap(merged);
+    }
+
     int getRun(int row) {
         return precedingRuns[row >>> 6] + Long.bitCount(words[row >>> 6] << ~row);
     }
