@@ -42,6 +42,9 @@ public final class CachedBlock implements Block {
     /** Null unless the rows are a block of a segment. */
     private final @Nullable Stored stored;
 
+    /** The blocks from which the rows are gathered; empty for a block of a segment. */
+    private final List<CachedBlock> sources;
+
     private record Stored(SegmentBlock block, Cache<Object, Sized> cache) {}
 
     /** The id of a block of a segment. */
@@ -57,13 +60,14 @@ public final class CachedBlock implements Block {
             DateRuns dateRuns,
             ComputeCaches caches,
             Function<ColumnForm, PackedColumn> loader,
-            @Nullable Stored stored) {
+            @Nullable Stored stored, List<CachedBlock> sources) {
         this.id = id;
         this.siteId = siteId;
         this.dateRuns = dateRuns;
         this.caches = caches;
         this.loader = loader;
         this.stored = stored;
+        this.sources = sources;
     }
 
     public Object getId() {
@@ -85,7 +89,7 @@ public final class CachedBlock implements Block {
                         segment.getDateRuns(index),
                         caches,
                         form -> (PackedColumn) cache.get(new ColumnKey(id, form), _ -> block.getColumn(form)),
-                        new Stored(block, cache)));
+                        new Stored(block, cache), List.of()));
             }
         }
         return blocks;
@@ -109,7 +113,7 @@ public final class CachedBlock implements Block {
                         new ColumnKey(id, form),
                         PackedColumn.class,
                         () -> rows.gatherColumn(sources, form)),
-                null);
+                null, sources);
     }
 
     @Override
@@ -156,7 +160,18 @@ public final class CachedBlock implements Block {
 
     @Override
     public @Nullable ValueBounds findBounds(String name) {
-        return stored == null ? null : stored.block().findBounds(name);
+        if (stored != null) {
+            return stored.block().findBounds(name);
+        }
+        ValueBounds union = null;
+        for (CachedBlock source : sources) {
+            ValueBounds bounds = source.findBounds(name);
+            if (bounds == null) {
+                return null;
+            }
+            union = union == null ? bounds : union.union(bounds);
+        }
+        return union;
     }
 
     @Override
@@ -168,17 +183,17 @@ public final class CachedBlock implements Block {
 
     @Override
     public int @Nullable [] findFewRows(String name, ValueSet values) {
-        if (stored == null) {
-            return null;
-        }
         ColumnForm numbers = new ColumnForm(name, null, null);
-        if (isDecoded(numbers) && getColumn(numbers).hasRuns()) {
-            return getColumn(numbers).findRows(values, getRowCount());
-        }
-        int[] rows = stored.block().findIndexedRows(name, values, MAX_INDEXED_SHARE);
-        return (rows == null && stored.block().hasRuns(name))
+        boolean isCachedInRuns = stored != null && isDecoded(numbers) && getColumn(numbers).hasRuns();
+        int[] rows = (stored == null || isCachedInRuns) ? null : stored.block().findIndexedRows(name, values, MAX_INDEXED_SHARE);
+        // A range has many rows, which a scan by runs passes faster than they are listed.
+        return (rows == null && values.isDiscrete() && (isCachedInRuns || isStoredInRuns(name)))
                 ? getColumn(numbers).findRows(values, getRowCount())
                 : rows;
+    }
+
+    private boolean isStoredInRuns(String name) {
+        return stored != null ? stored.block().hasRuns(name) : sources.getFirst().isStoredInRuns(name);
     }
 
     /** Like {@link #findRows(String, ValueSet)}, but it uses a cached form of the column, and the index of that. */

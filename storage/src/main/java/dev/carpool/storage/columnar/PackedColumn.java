@@ -233,11 +233,11 @@ public final class PackedColumn implements Sized {
     public int[] findRows(ValueSet values, int rowCount) {
         ValueSet keys = values.toIntegers(dictionary, new ValueBounds(minimum, maximum, hasNulls));
         IntStream.Builder rows = IntStream.builder();
-        if (keys.countNumbers() == 1 && offsets instanceof short[] shorts) {
+        if (keys.countNumbers() == 1 && (width == Short.BYTES || width == Integer.BYTES)) {
             long key = keys.getMinimum(0);
             // A dictionary's code can lie outside the bounds, where its offset would wrap around.
             if (key >= minimum && key <= maximum) {
-                findEqual(shorts, (short) (key - base), rows);
+                findEqual((int) (key - base), rows);
             }
         } else if (keys.getRangeCount() > 0) {
             findMatches(keys, rows);
@@ -259,14 +259,28 @@ public final class PackedColumn implements Sized {
     }
 
     /** Passes on the index of each offset that equals one, without widening them. */
-    private static void findEqual(short[] input, short offset, IntConsumer output) {
-        for (int index = findNext(input, 0, offset); index < input.length; index = findNext(input, index + 1, offset)) {
-            output.accept(index);
+    private void findEqual(int offset, IntConsumer output) {
+        for (int index = 0; index < size; index++) {
+            index = offsets instanceof short[] shorts
+                    ? findNext(shorts, index, (short) offset)
+                    : findNext((int[]) offsets, index, offset);
+            if (index < size) {
+                output.accept(index);
+            }
         }
     }
 
     /** Returns the length of input if no offset from start on matches. The loop has no call, so the JIT compiler unrolls it. */
     private static int findNext(short[] input, int start, short offset) {
+        for (int index = start; index < input.length; index++) {
+            if (input[index] == offset) {
+                return index;
+            }
+        }
+        return input.length;
+    }
+
+    private static int findNext(int[] input, int start, int offset) {
         for (int index = start; index < input.length; index++) {
             if (input[index] == offset) {
                 return index;

@@ -14,6 +14,12 @@ public record ValueBounds(long minimum, long maximum, boolean hasNulls) {
                 (hasNulls || values.length == 0) ? findMinimumAboveNull(values) : lowest, maximum, hasNulls);
     }
 
+    public ValueBounds union(ValueBounds other) {
+        // Subtracting 1 turns NULL into the greatest value.
+        return new ValueBounds(
+                Math.min(minimum - 1, other.minimum - 1) + 1, Math.max(maximum, other.maximum), hasNulls || other.hasNulls);
+    }
+
     /** Subtracting 1 turns NULL into the greatest value. */
     private static long findMinimumAboveNull(long[] values) {
         long predecessor = Long.MAX_VALUE;

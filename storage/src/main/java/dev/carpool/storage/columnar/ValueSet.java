@@ -91,6 +91,11 @@ public final class ValueSet {
         return isText;
     }
 
+    /** Returns whether each range is a single integer. */
+    public boolean isDiscrete() {
+        return Arrays.equals(minima, maxima);
+    }
+
     public int getRangeCount() {
         return minima.length;
     }
