@@ -68,16 +68,36 @@ public sealed interface Source {
      */
     record RequiredRow(List<Expression> conjuncts, @Nullable Column condition) {}
 
+    /** The conjuncts that one scan of a site table applies, over the table's columns. */
+    record ScanFilter(String table, List<Expression> conjuncts) {}
+
     /**
      * What the compiler knows about a site-local query, so that the engine can avoid its SQL or narrow its input.
      *
      * @param query the whole query. Equality ignores it, since the SQL determines it and stored definitions may lack it.
+     * @param scanFilters for some tables, one for each scan. Equality ignores them too, and site links do not carry them.
      */
     record Structure(
             @Nullable Grouping grouping,
             List<RequiredRow> requiredRows,
-            @JsonInclude(JsonInclude.Include.NON_NULL) RowPlan.@Nullable Query query) {
+            @JsonInclude(JsonInclude.Include.NON_NULL) RowPlan.@Nullable Query query,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ScanFilter> scanFilters) {
         public static final Structure UNKNOWN = new Structure(null, List.of());
+
+        public Structure(
+                @Nullable Grouping grouping,
+                List<RequiredRow> requiredRows,
+                RowPlan.@Nullable Query query,
+                List<ScanFilter> scanFilters) {
+            this.grouping = grouping;
+            this.requiredRows = requiredRows;
+            this.query = query;
+            this.scanFilters = Objects.requireNonNullElse(scanFilters, List.of());
+        }
+
+        public Structure(@Nullable Grouping grouping, List<RequiredRow> requiredRows, RowPlan.@Nullable Query query) {
+            this(grouping, requiredRows, query, List.of());
+        }
 
         public Structure(@Nullable Grouping grouping, List<RequiredRow> requiredRows) {
             this(grouping, requiredRows, null);

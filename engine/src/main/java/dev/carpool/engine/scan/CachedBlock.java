@@ -60,7 +60,8 @@ public final class CachedBlock implements Block {
             DateRuns dateRuns,
             ComputeCaches caches,
             Function<ColumnForm, PackedColumn> loader,
-            @Nullable Stored stored, List<CachedBlock> sources) {
+            @Nullable Stored stored,
+            List<CachedBlock> sources) {
         this.id = id;
         this.siteId = siteId;
         this.dateRuns = dateRuns;
@@ -89,7 +90,8 @@ public final class CachedBlock implements Block {
                         segment.getDateRuns(index),
                         caches,
                         form -> (PackedColumn) cache.get(new ColumnKey(id, form), _ -> block.getColumn(form)),
-                        new Stored(block, cache), List.of()));
+                        new Stored(block, cache),
+                        List.of()));
             }
         }
         return blocks;
@@ -113,7 +115,8 @@ public final class CachedBlock implements Block {
                         new ColumnKey(id, form),
                         PackedColumn.class,
                         () -> rows.gatherColumn(sources, form)),
-                null, sources);
+                null,
+                sources);
     }
 
     @Override
@@ -184,8 +187,11 @@ public final class CachedBlock implements Block {
     @Override
     public int @Nullable [] findFewRows(String name, ValueSet values) {
         ColumnForm numbers = new ColumnForm(name, null, null);
-        boolean isCachedInRuns = stored != null && isDecoded(numbers) && getColumn(numbers).hasRuns();
-        int[] rows = (stored == null || isCachedInRuns) ? null : stored.block().findIndexedRows(name, values, MAX_INDEXED_SHARE);
+        boolean isCachedInRuns =
+                stored != null && isDecoded(numbers) && getColumn(numbers).hasRuns();
+        int[] rows = (stored == null || isCachedInRuns)
+                ? null
+                : stored.block().findIndexedRows(name, values, MAX_INDEXED_SHARE);
         // A range has many rows, which a scan by runs passes faster than they are listed.
         return (rows == null && values.isDiscrete() && (isCachedInRuns || isStoredInRuns(name)))
                 ? getColumn(numbers).findRows(values, getRowCount())
@@ -193,7 +199,9 @@ public final class CachedBlock implements Block {
     }
 
     private boolean isStoredInRuns(String name) {
-        return stored != null ? stored.block().hasRuns(name) : sources.getFirst().isStoredInRuns(name);
+        return stored != null
+                ? stored.block().hasRuns(name)
+                : sources.getFirst().isStoredInRuns(name);
     }
 
     /** Like {@link #findRows(String, ValueSet)}, but it uses a cached form of the column, and the index of that. */

@@ -126,7 +126,7 @@ public final class SqlEvaluator {
                                     table,
                                     names,
                                     input,
-                                    isLookedUp ? null : TransactionFilter.find(context, fragment, table)));
+                                    isLookedUp ? null : FilteredInput.find(context, fragment, name)));
                 }
             });
             if (preaggregation != null && aggregateRows != null) {
@@ -242,7 +242,7 @@ public final class SqlEvaluator {
     }
 
     private static String openTable(
-            OpenScans scans, TableSchema table, Set<String> names, RowInput input, @Nullable TransactionFilter filter) {
+            OpenScans scans, TableSchema table, Set<String> names, RowInput input, @Nullable FilteredInput filter) {
         SiteRows rows = input.getRows(table.name());
         String siteName = Objects.requireNonNull(table.siteColumn());
         String dateName = table.findDateColumn().map(ColumnSchema::name).orElse(null);

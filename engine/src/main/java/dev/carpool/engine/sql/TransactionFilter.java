@@ -5,25 +5,18 @@ import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression.Column;
-import dev.carpool.engine.compute.SiteRows;
 import dev.carpool.engine.scan.ComputeContext;
 import dev.carpool.engine.scan.ScanSource;
 import dev.carpool.engine.scan.Split;
-import dev.carpool.storage.ChunkScan.LazyBatch;
 import dev.carpool.storage.columnar.AggregationPlan;
-import dev.carpool.storage.columnar.Block;
-import dev.carpool.storage.columnar.BlockLayout;
-import dev.carpool.storage.columnar.PackedColumn;
 import dev.carpool.storage.columnar.RowRanges;
 import dev.carpool.storage.columnar.SemiJoin;
-import dev.carpool.storage.columnar.UnsupportedAggregationException;
-import dev.carpool.transport.codec.ColumnBatch;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Narrows the input of a derived source to the transactions that have a required row, before DuckDB reads it. */
+/** Finds the transactions that have a row that a derived source requires. */
 final class TransactionFilter {
     /** With more transactions the filter saves too little to keep their keys and rows on the heap. */
     private static final int MAX_TRANSACTION_COUNT = 250_000;
@@ -58,40 +51,16 @@ final class TransactionFilter {
                 : new TransactionFilter(new ScanSource.StoredRows(context, source), key, keyQueries);
     }
 
-    /** Returns some columns of the rows that pass the most selective requirement, or null to read all rows. */
+    /** Returns a function that selects the rows of the transactions that pass the most selective requirement, or null if those are too many. */
     @Nullable
-    List<LazyBatch> findBatches(int siteId, SiteRows rows, List<Column> columns) {
-        try {
-            List<Split> splits = table.findPatchedSplits(table.listBlocks(siteId, rows));
-            SemiJoin transactions = keyQueries.stream()
-                    .map(query -> findTransactions(query, splits))
-                    .min(Comparator.comparingInt(SemiJoin::getValueCount))
-                    .orElseThrow();
-            if (transactions.getValueCount() > MAX_TRANSACTION_COUNT) {
-                return null;
-            }
-            BlockLayout layout = table.context().aggregator().createLayout(columns, null, column -> column);
-            List<LazyBatch> batches = new ArrayList<>();
-            for (Split split : splits) {
-                Block block = split.block().get();
-                RowRanges selected = transactions.selectRows(block, key.name(), split.dates());
-                int rowCount = selected.getDateRuns().getRowCount();
-                List<PackedColumn> packed = columns.stream()
-                        .map(column -> selected.gatherColumn(List.of(block), layout.getIdentityForm(column)))
-                        .toList();
-                batches.add(new LazyBatch(
-                        List.of(),
-                        rowCount,
-                        () -> new ColumnBatch(
-                                rowCount,
-                                packed.stream()
-                                        .map(column -> column.toVector(rowCount))
-                                        .toList())));
-            }
-            return batches;
-        } catch (UnsupportedAggregationException e) {
-            return null;
-        }
+    Function<Split, RowRanges> findSelector(List<Split> splits) {
+        SemiJoin transactions = keyQueries.stream()
+                .map(query -> findTransactions(query, splits))
+                .min(Comparator.comparingInt(SemiJoin::getValueCount))
+                .orElseThrow();
+        return transactions.getValueCount() > MAX_TRANSACTION_COUNT
+                ? null
+                : split -> transactions.selectRows(split.block().get(), key.name(), split.dates());
     }
 
     private SemiJoin findTransactions(AggregateDefinition keyQuery, List<Split> splits) {

@@ -3,6 +3,8 @@ package dev.carpool.engine.compute;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.Json;
+import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.config.Settings;
 import dev.carpool.engine.compute.TestingReads.Read;
 import dev.carpool.engine.compute.TestingSites.SiteTable;
@@ -57,6 +59,14 @@ class SiteQueryScanTest {
             "SELECT site_id, receipt, sum(amount), min(day) FROM sales a WHERE a.? GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 5",
             "SELECT a.line, b.amount FROM sales a JOIN sales b ON %s WHERE a.? ORDER BY b.amount LIMIT 9");
 
+    /** The engine cannot finish these. */
+    private static final List<String> SQL_TEMPLATES = List.of(
+            "SELECT receipt, ratio FROM sales a WHERE a.? ORDER BY ratio DESC, 1 LIMIT 1",
+            "SELECT a.line, b.day, count(*) FROM (SELECT * FROM sales a WHERE a.?) a FULL JOIN (SELECT * FROM sales b WHERE b.?) b ON %s GROUP BY 1, 2",
+            "SELECT total, count(*) FROM (SELECT sum(DISTINCT amount) AS total FROM sales a WHERE a.? GROUP BY site_id, receipt) b GROUP BY 1",
+            "SELECT count(*) FROM sales a WHERE a.? AND amount < (SELECT max(amount) FROM sales b WHERE %s AND b.line < a.line AND b.?)",
+            "SELECT receipt, on_hand FROM sales a JOIN stock k USING (site_id, product) WHERE on_hand > 1 AND a.? ORDER BY sold_at LIMIT 4");
+
     private static final List<String> CONDITIONS = List.of(
             "product = 37",
             "product = 1",
@@ -79,7 +89,7 @@ class SiteQueryScanTest {
 
     @Test
     void queriesMatchSqlWithoutRunningIt() {
-        assertTemplatesMatchSql(3);
+        assertTemplatesMatchSql(TEMPLATES, 3);
 
         assertThat(reads.countSqlScans()).isZero();
     }
@@ -89,7 +99,7 @@ class SiteQueryScanTest {
     void queriesMatchSqlWithLittleMemory() {
         reads.replaceEvaluator(new MemoryPool(1 << 20), Settings.EMPTY, TaskSizes.DEFAULT);
 
-        assertTemplatesMatchSql(2);
+        assertTemplatesMatchSql(TEMPLATES, 2);
     }
 
     /** Only larger blocks are narrowed by the keys of a join, and yield several batches of pairs. */
@@ -97,8 +107,38 @@ class SiteQueryScanTest {
     void queriesMatchSqlOnLargeBlocks() {
         reads.close();
         reads = new TestingReads(new TestingSites(random, 40_000));
-        assertTemplatesMatchSql(1);
+        assertTemplatesMatchSql(TEMPLATES, 1);
         assertThat(reads.countSqlScans()).isZero();
+    }
+
+    @Test
+    void queriesMatchSqlWhereDuckDbFinishesThem() {
+        assertTemplatesMatchSql(SQL_TEMPLATES, 4);
+        assertThat(reads.countSqlScans()).isGreaterThan(30);
+    }
+
+    @Test
+    void engineFiltersTheInputOfAQueryWithoutAPlan() {
+        String sql =
+                "SELECT sum(DISTINCT amount) FROM sales WHERE product = 37 GROUP BY site_id, receipt ORDER BY 1 LIMIT 3";
+        TestingSites.Snapshot snapshot = reads.sites.advance();
+        reads.assertMatchesSql(new Read(sql, reads.compileFragment(sql), IntRanges.of(1), IntRanges.ALL), snapshot);
+        assertThat(reads.countSqlScans()).isOne();
+        assertThat(reads.countScannedRows("segment")).isPositive();
+    }
+
+    @Test
+    void planAndScanFiltersSurviveJson() {
+        Source.Structure structure = ((Source.Derived) reads.compileFragment(
+                                "SELECT receipt FROM sales WHERE product = 37 ORDER BY amount DESC LIMIT 3")
+                        .source())
+                .structure();
+        Source.Structure decoded = Json.fromText(Json.toText(structure), Source.Structure.class);
+        assertThat(decoded.query()).isNotNull().isEqualTo(structure.query());
+        assertThat(decoded.scanFilters()).hasSize(1).isEqualTo(structure.scanFilters());
+        assertThat(Json.fromText(Json.toText(Source.Structure.UNKNOWN), Source.Structure.class)
+                        .scanFilters())
+                .isEmpty();
     }
 
     /** Site 1's receipts grow with the date, and its second segment starts on 2024-11-05. */
@@ -135,10 +175,10 @@ class SiteQueryScanTest {
                         .toArray());
     }
 
-    private void assertTemplatesMatchSql(int roundCount) {
+    private void assertTemplatesMatchSql(List<String> templates, int roundCount) {
         for (int round = 0; round < roundCount; round++) {
             TestingSites.Snapshot snapshot = reads.sites.advance();
-            for (String template : TEMPLATES) {
+            for (String template : templates) {
                 String sql = Pattern.compile("\\?")
                         .matcher(template.formatted(SAME_RECEIPT))
                         .replaceAll(_ -> CONDITIONS.get(random.nextInt(CONDITIONS.size())));

@@ -72,6 +72,7 @@ record SourceBinding(Source source, Map<Column, Expression> columns, List<Expres
                 : Long.MAX_VALUE;
         Source.Grouping grouping = GroupingFinder.find(pruned, catalog);
         RowPlan.Query query = RowPlanFinder.findSiteQuery(pruned, catalog);
+        List<Source.ScanFilter> scanFilters = new ScanFilterFinder(catalog).findFilters(pruned);
         if (slicing == null) {
             return new SourceBinding(
                     new Source.Derived(
@@ -80,7 +81,7 @@ record SourceBinding(Source source, Map<Column, Expression> columns, List<Expres
                             writer.getStoredColumns(),
                             null,
                             maxRowCount,
-                            new Source.Structure(grouping, List.of(), query)),
+                            new Source.Structure(grouping, List.of(), query, scanFilters)),
                     columns,
                     siteConjuncts);
         }
@@ -93,7 +94,8 @@ record SourceBinding(Source source, Map<Column, Expression> columns, List<Expres
                 datedInput.transactionKey().isEmpty()
                         ? List.of()
                         : new RequiredRowFinder(catalog).findRequiredRows(pruned, sourceColumns),
-                query);
+                query,
+                scanFilters);
         return new SourceBinding(
                 new Source.Derived(sql, sourceColumns, writer.getStoredColumns(), datedInput, maxRowCount, structure),
                 columns,

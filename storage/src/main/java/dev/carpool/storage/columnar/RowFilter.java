@@ -1,19 +1,31 @@
 package dev.carpool.storage.columnar;
 
+import dev.carpool.core.IntRanges;
 import java.util.Arrays;
+import java.util.List;
 
 /** Lists the rows of one block that pass a plan's filters. It is not thread-safe. */
-final class RowFilter extends BlockScan {
-    private int[] rows = new int[ScanCursor.VECTOR_SIZE];
+public final class RowFilter extends BlockScan {
+    private int[] rows = {};
     private int rowCount;
 
-    RowFilter(AggregationPlan plan) {
+    private RowFilter(AggregationPlan plan) {
         super(plan, 1);
     }
 
-    int[] getRows() {
-        int[] accepted = Arrays.copyOf(rows, rowCount);
-        return selectedRows == null ? accepted : new JoinedBlock.RowList(selectedRows).selectRows(accepted);
+    /** Returns the ascending rows on some dates that pass a plan's filters. */
+    public static int[] findRows(AggregationPlan plan, Block block, IntRanges dates) {
+        return findRows(plan, block, dates, List.of());
+    }
+
+    /** It may omit the rows that fail one of optionalRestrictions. */
+    static int[] findRows(AggregationPlan plan, Block block, IntRanges dates, List<Restriction> optionalRestrictions) {
+        RowFilter filter = new RowFilter(plan);
+        filter.scanBlock(block, dates, optionalRestrictions);
+        int[] accepted = Arrays.copyOf(filter.rows, filter.rowCount);
+        return filter.selectedRows == null
+                ? accepted
+                : new JoinedBlock.RowList(filter.selectedRows).selectRows(accepted);
     }
 
     @Override
@@ -22,7 +34,7 @@ final class RowFilter extends BlockScan {
     @Override
     void addSelection(long[] codes, long[] keys) {
         if (rowCount + cursor.count > rows.length) {
-            rows = Arrays.copyOf(rows, 2 * rows.length);
+            rows = Arrays.copyOf(rows, 2 * (rowCount + cursor.count));
         }
         cursor.copyRows(rows, rowCount);
         rowCount += cursor.count;

@@ -96,10 +96,9 @@ public final class RowPlanExecutor {
 
     /** Returns the ascending rows on some dates for which all conjuncts are true. It may omit those that fail a restriction. */
     int[] filterRows(Block block, List<Expression> conjuncts, IntRanges dates, List<Restriction> restrictions) {
-        RowFilter filter = new RowFilter(filters.computeIfAbsent(
-                conjuncts, _ -> planAggregation(new AggregateDefinition(NO_SOURCE, conjuncts, List.of(), List.of()))));
-        filter.scanBlock(block, dates, restrictions);
-        return filter.getRows();
+        AggregationPlan plan = filters.computeIfAbsent(
+                conjuncts, _ -> planAggregation(new AggregateDefinition(NO_SOURCE, conjuncts, List.of(), List.of())));
+        return RowFilter.findRows(plan, block, dates, restrictions);
     }
 
     /** Returns the values of expressions for each row. */

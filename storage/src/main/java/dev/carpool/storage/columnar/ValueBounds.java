@@ -17,7 +17,9 @@ public record ValueBounds(long minimum, long maximum, boolean hasNulls) {
     public ValueBounds union(ValueBounds other) {
         // Subtracting 1 turns NULL into the greatest value.
         return new ValueBounds(
-                Math.min(minimum - 1, other.minimum - 1) + 1, Math.max(maximum, other.maximum), hasNulls || other.hasNulls);
+                Math.min(minimum - 1, other.minimum - 1) + 1,
+                Math.max(maximum, other.maximum),
+                hasNulls || other.hasNulls);
     }
 
     /** Subtracting 1 turns NULL into the greatest value. */
