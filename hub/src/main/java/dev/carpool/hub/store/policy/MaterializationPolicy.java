@@ -29,6 +29,9 @@ public final class MaterializationPolicy {
     /** Demand is broad if a site has had this many misses. */
     private static final int MIN_MISS_COUNT = 128;
 
+    /** It must also have had this many reads that needed no fetch of their own. The fragments of one query often share one. */
+    private static final int MIN_SHARED_READ_COUNT = 256;
+
     /** A prediction needs misses at this many versions, so one burst predicts nothing. */
     private static final int MIN_VERSION_COUNT = 3;
 
@@ -234,7 +237,10 @@ public final class MaterializationPolicy {
     }
 
     private static boolean isDemandBroad(List<? extends PolicySite> sites) {
-        return sites.stream().anyMatch(site -> site.getAccount().missCount() >= MIN_MISS_COUNT)
+        return sites.stream()
+                        .map(PolicySite::getAccount)
+                        .anyMatch(account -> account.missCount() >= MIN_MISS_COUNT
+                                && account.readCount() - account.fetchCount() >= MIN_SHARED_READ_COUNT)
                 && (double) sum(sites, LinkAccount::readCount)
                         >= MIN_READS_PER_FETCH * (double) sum(sites, LinkAccount::fetchCount);
     }

@@ -65,6 +65,17 @@ class MaterializationPolicyTest {
         }
     }
 
+    @Test
+    void hundredUnrelatedQueriesWhoseOwnFragmentsShareTransfersCopyNothing() {
+        sites = createSites(100, 100, 100);
+        for (int query = 0; query < 100; query++) {
+            readVersion(sites, 1, 100, 1);
+            readVersion(sites, 1, 100, 2);
+        }
+
+        assertThat(getSpentBytes()).isEqualTo(getMissedBytes());
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3})
     void everyPrefixCostsAtMostTwiceTheCheaperAlternative(int queryCount) {
