@@ -36,6 +36,7 @@ public final class ReadHedger {
 
     private final Standbys standbys;
     private final ResultMirror mirror;
+    private final RecentReads recentReads;
     private final int maxCallCount;
     private final LongSupplier nanoClock;
     private final Set<PendingRead> unsentReads = ConcurrentHashMap.newKeySet();
@@ -76,9 +77,11 @@ public final class ReadHedger {
     }
 
     /** {@code maxCallCount} limits the outstanding calls to each standby. */
-    public ReadHedger(Standbys standbys, ResultMirror mirror, int maxCallCount, LongSupplier nanoClock) {
+    public ReadHedger(
+            Standbys standbys, ResultMirror mirror, RecentReads recentReads, int maxCallCount, LongSupplier nanoClock) {
         this.standbys = standbys;
         this.mirror = mirror;
+        this.recentReads = recentReads;
         this.maxCallCount = maxCallCount;
         this.nanoClock = nanoClock;
     }
@@ -88,6 +91,7 @@ public final class ReadHedger {
      * primary's sites are evaluated apart, so that the results that were kept before a failover still match.
      */
     public List<byte[]> evaluateRead(ColumnRead read, LocalEvaluator evaluator) {
+        recentReads.stopRepeating();
         List<IntRanges> groups = standbys.groupByPrimary(read.slice().sites());
         return groups.size() == 1
                 ? evaluateGroup(read, evaluator)
@@ -103,6 +107,7 @@ public final class ReadHedger {
             List<byte[]> chunks = WorkerPool.await(pending.chunks.completeAsync(
                     () -> evaluator.evaluateRead(read, pending.chunks::isDone), Thread::startVirtualThread));
             mirror.recordRead(read, pending.getCpuNanos(), ChunkCodec.getByteCount(chunks));
+            recentReads.recordRead(read, pending.getCpuNanos());
             return chunks;
         } finally {
             unsentReads.remove(pending);

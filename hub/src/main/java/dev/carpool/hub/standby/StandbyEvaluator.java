@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
 
 /** Serves {@link EvaluateFragment} on idle workers, so that it cannot add to an overload. It is thread-safe. */
 public record StandbyEvaluator(
@@ -39,14 +40,36 @@ public record StandbyEvaluator(
         WorkerPool.Priority last = new WorkerPool.Priority(false, System.nanoTime(), Long.MAX_VALUE);
         return reply.completeAsync(
                 () -> new WorkOwner(request.share())
-                        .call(() -> WorkerPool.callWithPriority(last, () -> evaluateFragment(request, reply::isDone))),
+                        .call(() -> WorkerPool.callWithPriority(
+                                last,
+                                () -> workers.getIdleCount() == 0
+                                        ? Reply.withoutRows(Status.NOT_READY)
+                                        : evaluateFragment(
+                                                request,
+                                                version -> WorkerPool.await(references.open(version)),
+                                                reply::isDone))),
                 Thread::startVirtualThread);
     }
 
-    private Reply evaluateFragment(EvaluateFragment request, BooleanSupplier isCancelled) {
-        if (workers.getIdleCount() == 0) {
-            return Reply.withoutRows(Status.NOT_READY);
-        }
+    /** Evaluates a request at the latest version that this hub has of its inputs, without any call. Returns whether it could. */
+    boolean evaluateStored(EvaluateFragment request, BooleanSupplier isCancelled) {
+        long version = request.slice().sites().stream()
+                .mapToLong(siteId -> sites.getSite(siteId).store().getState().headVersion())
+                .reduce(references.getHeadVersion() == 0 ? Long.MAX_VALUE : references.getHeadVersion(), Math::min);
+        return version != 0
+                && request.slice().definition().isCurrent(catalog)
+                && evaluateFragment(
+                                        request.withVersion(version),
+                                        _ -> references
+                                                .findHeldSnapshot(version)
+                                                .orElseThrow(),
+                                        isCancelled)
+                                .status()
+                        == Status.EVALUATED;
+    }
+
+    private Reply evaluateFragment(
+            EvaluateFragment request, LongFunction<ReferenceSnapshot> openReferences, BooleanSupplier isCancelled) {
         AggregateDefinition fragment = request.slice().definition();
         ColumnDemand demand = ColumnDemand.of(fragment, catalog);
         long version = request.version();
@@ -69,7 +92,7 @@ public record StandbyEvaluator(
         Map<String, Set<String>> columns = fragment.getReadColumns();
         ReferenceSnapshot snapshot = null;
         if (columns.keySet().stream().anyMatch(table -> catalog.getTable(table).isReference())) {
-            snapshot = WorkerPool.await(references.open(version));
+            snapshot = openReferences.apply(version);
             snapshot.checkReadable(columns);
         }
         List<byte[]> chunks = evaluator.evaluate(

@@ -27,6 +27,7 @@ import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.link.SiteGateway;
 import dev.carpool.hub.standby.EvaluateFragment;
 import dev.carpool.hub.standby.ReadHedger;
+import dev.carpool.hub.standby.RecentReads;
 import dev.carpool.hub.standby.ResultMirror;
 import dev.carpool.hub.standby.ShardStandbys;
 import dev.carpool.hub.standby.StandbyEvaluator;
@@ -78,6 +79,7 @@ public final class HubStore implements AggregateStore, AutoCloseable {
     private final Evictor evictor;
     private final ReadGroups readGroups;
     private final ResultMirror resultMirror;
+    private final RecentReads recentReads;
     private final ReadHedger hedger;
     private final ReaderFactory readerFactory;
     private final HeldVersions heldVersions = new HeldVersions();
@@ -115,9 +117,12 @@ public final class HubStore implements AggregateStore, AutoCloseable {
         this.evictor = new Evictor(services.clock(), sites, diskBudget);
         this.readGroups = new ReadGroups(services.catalog(), services.clock());
         this.resultMirror = new ResultMirror(standbys, services.clock()::getNanos);
+        this.recentReads =
+                new RecentReads(dataDirectory.resolve(DIRECTORY_NAME).resolve("recent-reads.jsonl"), services.clock());
         this.hedger = new ReadHedger(
                 standbys,
                 resultMirror,
+                recentReads,
                 Math.max(2, services.workers().getWorkerCount() / 2),
                 services.clock()::getNanos);
         this.readerFactory = new ReaderFactory(
@@ -207,6 +212,8 @@ public final class HubStore implements AggregateStore, AutoCloseable {
             store.scheduleForEachSite(store::saveSite, SAVE_INTERVAL);
             store.scheduleForEachSite(store::maintainSite, MAINTENANCE_INTERVAL);
             store.scheduleTask(store::evictSegments, MAINTENANCE_INTERVAL, () -> true);
+            store.scheduleTask(store.recentReads::saveReads, RecentReads.SAVE_INTERVAL, () -> true);
+            Thread.startVirtualThread(() -> store.recentReads.repeatSavedReads(standbyEvaluator));
         }
         return store;
     }
@@ -314,6 +321,7 @@ public final class HubStore implements AggregateStore, AutoCloseable {
     @Override
     public void close() {
         isClosed = true;
+        recentReads.stopRepeating();
         if (services.settings().isRetaining()) {
             sites.getSites().parallelStream().forEach(site -> site.files().saveState());
         }
@@ -343,6 +351,10 @@ public final class HubStore implements AggregateStore, AutoCloseable {
                 services.workers(),
                 services.evaluator(),
                 services.clock());
+    }
+
+    RecentReads getRecentReads() {
+        return recentReads;
     }
 
     ReadHedger getHedger() {

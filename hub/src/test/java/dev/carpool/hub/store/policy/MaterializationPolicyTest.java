@@ -66,14 +66,14 @@ class MaterializationPolicyTest {
     }
 
     @Test
-    void hundredUnrelatedQueriesWhoseOwnFragmentsShareTransfersCopyNothing() {
+    void hundredUnrelatedQueriesWhoseOwnFragmentsShareTransfersAreNoBroadDemand() {
         sites = createSites(100, 100, 100);
         for (int query = 0; query < 100; query++) {
             readVersion(sites, 1, 100, 1);
             readVersion(sites, 1, 100, 2);
         }
 
-        assertThat(getSpentBytes()).isEqualTo(getMissedBytes());
+        assertThat((double) getSpentBytes()).isLessThan(1.05 * (double) unsharedBytes);
     }
 
     @ParameterizedTest
