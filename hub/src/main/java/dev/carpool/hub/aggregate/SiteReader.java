@@ -211,7 +211,7 @@ final class SiteReader implements SiteInputReader {
         if (inputs.table() != null && inputs.logColumns() != null && retainsAggregateRows) {
             site.store().getSubscriptions().subscribe(inputs.table(), inputs.logColumns());
         }
-        List<FragmentDemand> fragments = access.fragments().stream()
+        Supplier<List<FragmentDemand>> listFragments = () -> access.fragments().stream()
                 .filter(fragment -> fragment.sites().contains(siteId))
                 .toList();
         SiteAggregates aggregates = retainsAggregateRows
@@ -222,7 +222,7 @@ final class SiteReader implements SiteInputReader {
                 new AggregateRowRequest(definition, inputs.dateKey() != null, missingDates, dates);
         List<AggregateUpdate> updates = aggregates.openUpdates(
                 request,
-                () -> widenRequest(request, state, fragments),
+                () -> widenRequest(request, state, listFragments.get()),
                 context.version(),
                 new RefreshStrategy.Finder(
                         catalog, state, inputs, missingDates, context.version(), access.updater().referenceVersion),
@@ -241,7 +241,9 @@ final class SiteReader implements SiteInputReader {
                                 aggregates,
                                 update,
                                 () -> createMiss(
-                                        site, update, attempt < MAX_MATERIALIZING_ATTEMPTS ? fragments : List.of()));
+                                        site,
+                                        update,
+                                        attempt < MAX_MATERIALIZING_ATTEMPTS ? listFragments.get() : List.of()));
             }
         }
         // The changes of several partitions are merged on a worker.
@@ -252,11 +254,7 @@ final class SiteReader implements SiteInputReader {
                     IntRanges aggregateRowDates = request.hasDateKey() ? missingDates : updates.getFirst().dates;
                     if (retainsAggregateRows) {
                         sharedAggregateReads.addRevisions(
-                                siteId,
-                                gateway.getConnectedSites().contains(siteId),
-                                aggregates,
-                                revisions,
-                                aggregateRowDates);
+                                siteId, gateway.isConnected(siteId), aggregates, revisions, aggregateRowDates);
                     }
                     return new SiteInput(
                             readRows(siteId, state, demand, dates.subtract(aggregateRowDates)),
@@ -271,7 +269,7 @@ final class SiteReader implements SiteInputReader {
     private SiteState confirmVersion(SiteStore site) {
         SiteState state = site.getState();
         boolean isReached = state.findFreshness(context.version(), false).isPresent();
-        if (isReached && !gateway.getConnectedSites().contains(site.siteId)) {
+        if (isReached && !gateway.isConnected(site.siteId)) {
             return state;
         }
         try {
@@ -288,8 +286,7 @@ final class SiteReader implements SiteInputReader {
     private SiteState extendLogs(SiteStore site, SiteState confirmed, ColumnDemand demand, IntRanges dates) {
         SiteState state = confirmed;
         for (TableDemand table : demand.tables()) {
-            if (hasLaterColumns(state, table, dates)
-                    && gateway.getConnectedSites().contains(site.siteId)) {
+            if (hasLaterColumns(state, table, dates) && gateway.isConnected(site.siteId)) {
                 try {
                     state = site.extendLog(
                             table.table(),

@@ -69,6 +69,11 @@ final class RemoteSiteGateway implements SiteGateway {
     }
 
     @Override
+    public boolean isConnected(int siteId) {
+        return sites.isConnected(siteId);
+    }
+
+    @Override
     public long getLatestCommitVersion() {
         long maxVersion = getMaxPlausibleVersion();
         return sites.getLatestCommitVersion() <= maxVersion

@@ -29,6 +29,11 @@ import org.jspecify.annotations.Nullable;
 public interface SiteGateway {
     IntRanges getConnectedSites();
 
+    /** Returns whether {@link #getConnectedSites} has a site. An implementation need not visit the others. */
+    default boolean isConnected(int siteId) {
+        return getConnectedSites().contains(siteId);
+    }
+
     /** Returns, by site id, the health of the sources that are stalled or lack a table. */
     default Map<Integer, SourceHealth> getSourceHealth() {
         return Map.of();

@@ -140,7 +140,7 @@ public final class SiteMaintenance {
 
     /** A standby changes no segment, since it gets the new ones from the hub that follows the site. */
     private void compactSite(boolean isPrimary, HeldVersions held) {
-        if (!gateway.getConnectedSites().contains(site.siteId)) {
+        if (!gateway.isConnected(site.siteId)) {
             return;
         }
         long latestVersion = gateway.getLatestCommitVersion();

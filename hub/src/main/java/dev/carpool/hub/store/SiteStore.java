@@ -117,7 +117,7 @@ public final class SiteStore {
     }
 
     boolean isConnected() {
-        return gateway.getConnectedSites().contains(siteId);
+        return gateway.isConnected(siteId);
     }
 
     LinkAccount getAccount() {
