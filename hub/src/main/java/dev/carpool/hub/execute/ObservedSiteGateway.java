@@ -59,6 +59,11 @@ public final class ObservedSiteGateway implements SiteGateway {
     }
 
     @Override
+    public boolean isConnected(int siteId) {
+        return delegate.isConnected(siteId);
+    }
+
+    @Override
     public Map<Integer, Map<String, TableStatistics>> getStatistics() {
         return delegate.getStatistics();
     }
