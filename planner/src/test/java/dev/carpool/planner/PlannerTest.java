@@ -389,6 +389,33 @@ class PlannerTest {
     }
 
     @Test
+    void mergedAggregateAssumesNoDependencyOfAnotherDistinctCount() {
+        Random random = new Random(1);
+        List<List<Expression>> keySets = List.of(List.of(), List.of(DAY), List.of(CHANNEL), List.of(DAY, CHANNEL));
+        List<AggregateDefinition> dependent = new ArrayList<>();
+        for (int window = 0; window < 50; window++) {
+            Slice[] fragments = IntStream.range(0, 20)
+                    .mapToObj(index -> new Slice(
+                            new AggregateDefinition(
+                                    FACTS,
+                                    List.of(),
+                                    keySets.get(random.nextInt(keySets.size())),
+                                    List.of(Measure.of(Measure.Kind.COUNT_DISTINCT, index < 17 ? TICKET : OFFER))),
+                            SITES,
+                            IntRanges.range(0, 1 + random.nextInt(4))))
+                    .toArray(Slice[]::new);
+            plan(new Planner(CATALOG, SharingMode.WINDOW), VIEW, fragments).sharedAggregates().stream()
+                    .map(shared -> shared.slice().definition())
+                    .filter(definition -> !definition.determinedKeys().isEmpty())
+                    .forEach(dependent::add);
+        }
+
+        assertThat(dependent)
+                .flatExtracting(AggregateDefinition::measures)
+                .containsOnly(Measure.of(Measure.Kind.COUNT_DISTINCT, TICKET));
+    }
+
+    @Test
     void windowBehindABurstSharesMoreTransfers() {
         List<Slice> burst = IntStream.range(0, 300)
                 .mapToObj(value -> sumBy(IntRanges.of(1), 1, List.of(isEqual(TICKET, value))))

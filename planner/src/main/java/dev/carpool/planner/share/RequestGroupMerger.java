@@ -2,6 +2,7 @@ package dev.carpool.planner.share;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
+import dev.carpool.core.aggregate.Measure;
 import dev.carpool.core.aggregate.Rollup;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.aggregate.Source;
@@ -93,6 +94,9 @@ public final class RequestGroupMerger {
         for (int index = 0; index < Math.min(targets.size(), MAX_MERGE_TARGETS); index++) {
             RequestGroup target = targets.get(index);
             AggregateDefinition left = target.sharedAggregate().definition();
+            if (!canShareDeterminedKeys(left, right)) {
+                continue;
+            }
             AggregateDefinition union = left.equals(right)
                     ? left
                     : new AggregateDefinition(
@@ -122,6 +126,23 @@ public final class RequestGroupMerger {
             }
         }
         return false;
+    }
+
+    /**
+     * The union claims that each counted value determines left's determinedKeys, which a site checks on all of its rows
+     * unless it has a proof. A definition with determinedKeys counts only values that include the table's determinant.
+     */
+    private static boolean canShareDeterminedKeys(AggregateDefinition left, AggregateDefinition right) {
+        return left.determinedKeys().isEmpty()
+                || !right.determinedKeys().isEmpty()
+                || listCountedArguments(left).containsAll(listCountedArguments(right));
+    }
+
+    private static List<List<Expression>> listCountedArguments(AggregateDefinition definition) {
+        return definition.measures().stream()
+                .filter(measure -> measure.kind() == Measure.Kind.COUNT_DISTINCT)
+                .map(Measure::arguments)
+                .toList();
     }
 
     private boolean canServe(AggregateDefinition sharedAggregate, RequestGroup group) {
