@@ -3,7 +3,6 @@ package dev.carpool.storage.columnar;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.RowPlan;
 import dev.carpool.core.expression.Expression.Column;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -68,14 +67,17 @@ final class BatchJoin {
     private void addPairs(JoinedBlock left, int[] leftRows, JoinedBlock right, int[] rightRows) {
         executor.reportProgress(0);
         JoinedBlock pairs = left.selectRows(leftRows).addColumns(right.selectRows(rightRows));
+        boolean needsMarks = join.kind() == RowPlan.JoinKind.MARK || keepsUnmatched;
         int[] matchedRows = leftRows;
         if (!join.conjuncts().isEmpty()) {
             int[] accepted = executor.filterRows(pairs, join.conjuncts(), IntRanges.ALL, List.of());
             pairs = pairs.retainRows(accepted);
-            matchedRows = new JoinedBlock.RowList(leftRows).selectRows(accepted);
+            matchedRows = (accepted == null || !needsMarks)
+                    ? leftRows
+                    : new JoinedBlock.RowList(leftRows).selectRows(accepted);
         }
 
-        if (join.kind() == RowPlan.JoinKind.MARK || keepsUnmatched) {
+        if (needsMarks) {
             for (int row : matchedRows) {
                 marks[row] = true;
             }
@@ -106,12 +108,15 @@ final class BatchJoin {
     }
 
     private int[] listRows(boolean mark) {
-        int[] rows = new int[marks.length];
-        int count = 0;
-        for (int row = 0; row < rows.length; row++) {
+        int rowCount = 0;
+        for (boolean value : marks) {
+            rowCount += value == mark ? 1 : 0;
+        }
+        int[] rows = new int[rowCount];
+        for (int row = 0, count = 0; count < rowCount; row++) {
             rows[count] = row;
             count += marks[row] == mark ? 1 : 0;
         }
-        return Arrays.copyOf(rows, count);
+        return rows;
     }
 }

@@ -26,7 +26,7 @@ final class HashJoin {
     private final int[] firstRows;
 
     private final int[] nextRows;
-    private final long multiplier;
+    private final boolean isDirect;
     private final int shift;
 
     /**
@@ -68,14 +68,22 @@ final class HashJoin {
                     ? new Numbering(new LongIndex(), new LongIndex(), new LongIndex())
                     : null;
             digits.add(new Digit(dictionary, minimum, maximum, numbering));
-            appendDigit(digits.getLast(), column, buildKeys, true);
+            for (int start = 0; start < buildKeys.length; start += ScanCursor.VECTOR_SIZE) {
+                appendDigit(
+                        digits.getLast(),
+                        column,
+                        start,
+                        Math.min(ScanCursor.VECTOR_SIZE, buildKeys.length - start),
+                        buildKeys,
+                        start,
+                        true);
+            }
             keyCount = numbering != null ? numbering.pairs().getSize() : keyCount * ((double) span + 1);
         }
 
         int hashedSlotCount = Integer.highestOneBit(buildKeys.length + 1) << 2;
-        boolean isDirect = keyCount <= Math.max(hashedSlotCount, MIN_DIRECT_SLOT_COUNT);
-        multiplier = isDirect ? 1 : HASH_MULTIPLIER;
-        shift = isDirect ? 0 : Long.numberOfLeadingZeros(hashedSlotCount - 1);
+        isDirect = keyCount <= Math.max(hashedSlotCount, MIN_DIRECT_SLOT_COUNT);
+        shift = Long.numberOfLeadingZeros(hashedSlotCount - 1);
         firstRows = new int[isDirect ? (int) keyCount + 1 : hashedSlotCount];
         nextRows = new int[buildKeys.length];
         for (int row = buildKeys.length - 1; row >= 0; row--) {
@@ -89,25 +97,24 @@ final class HashJoin {
 
     /** Passes on the probed and the built rows of all pairs, in non-empty batches and in the order of the probed rows. */
     void findPairs(Block probe, List<Column> keys, BiConsumer<int[], int[]> output) {
-        long[] probeKeys = combineKeys(probe, keys);
-        int[] candidates = findCandidates(probeKeys);
-        int[] probeRows = new int[Math.min(probeKeys.length, MAX_BATCH_PAIRS)];
+        int[] probeRows = new int[Math.min(probe.getRowCount(), MAX_BATCH_PAIRS)];
         int[] buildRows = new int[probeRows.length];
         int count = 0;
-        for (int row = 0; row < probeKeys.length; row++) {
-            for (int other = candidates[row] - 1; other >= 0; other = nextRows[other] - 1) {
-                if (buildKeys[other] != probeKeys[row]) {
-                    continue;
+        for (Probe vector = new Probe(probe, keys); vector.advance(); ) {
+            for (int index = 0; index < vector.count; index++) {
+                for (int other = vector.findFirstPartner(index);
+                        other >= 0;
+                        other = vector.findNextPartner(index, other)) {
+                    if (count == MAX_BATCH_PAIRS) {
+                        output.accept(probeRows.clone(), buildRows.clone());
+                        count = 0;
+                    } else if (count == probeRows.length) {
+                        probeRows = Arrays.copyOf(probeRows, Math.min(2 * count, MAX_BATCH_PAIRS));
+                        buildRows = Arrays.copyOf(buildRows, probeRows.length);
+                    }
+                    probeRows[count] = vector.start + index;
+                    buildRows[count++] = other;
                 }
-                if (count == MAX_BATCH_PAIRS) {
-                    output.accept(probeRows.clone(), buildRows.clone());
-                    count = 0;
-                } else if (count == probeRows.length) {
-                    probeRows = Arrays.copyOf(probeRows, Math.min(2 * count, MAX_BATCH_PAIRS));
-                    buildRows = Arrays.copyOf(buildRows, probeRows.length);
-                }
-                probeRows[count] = row;
-                buildRows[count++] = other;
             }
         }
         if (count > 0) {
@@ -117,91 +124,115 @@ final class HashJoin {
 
     /** Sets the mark of each probed row that has a partner. */
     void markProbedRows(Block probe, List<Column> keys, boolean[] marks) {
-        long[] probeKeys = combineKeys(probe, keys);
-        int[] candidates = findCandidates(probeKeys);
-        for (int row = 0; row < probeKeys.length; row++) {
-            marks[row] = findPartner(candidates[row], probeKeys[row]) >= 0;
+        for (Probe vector = new Probe(probe, keys); vector.advance(); ) {
+            for (int index = 0; index < vector.count; index++) {
+                marks[vector.start + index] = vector.findFirstPartner(index) >= 0;
+            }
         }
     }
 
     /** Sets the mark of each built row that has a partner. Only this method may have set any of them. */
     void markBuiltRows(Block probe, List<Column> keys, boolean[] marks) {
-        long[] probeKeys = combineKeys(probe, keys);
-        int[] candidates = findCandidates(probeKeys);
-        for (int row = 0; row < probeKeys.length; row++) {
-            for (int other = findPartner(candidates[row], probeKeys[row]);
-                    other >= 0 && !marks[other];
-                    other = findPartner(nextRows[other], probeKeys[row])) {
-                marks[other] = true;
+        for (Probe vector = new Probe(probe, keys); vector.advance(); ) {
+            for (int index = 0; index < vector.count; index++) {
+                for (int other = vector.findFirstPartner(index);
+                        other >= 0 && !marks[other];
+                        other = vector.findNextPartner(index, other)) {
+                    marks[other] = true;
+                }
             }
         }
     }
 
-    /** Returns the first row with a key in a chain that starts at the row candidate - 1, or -1. */
-    private int findPartner(int candidate, long key) {
-        int row = candidate - 1;
-        while (row >= 0 && buildKeys[row] != key) {
-            row = nextRows[row] - 1;
-        }
-        return row;
-    }
+    /** A cursor over the keys of a block, one vector at a time. */
+    private final class Probe {
+        private final List<PackedColumn> columns = new ArrayList<>();
+        private final int rowCount;
+        private final long[] keys;
 
-    /** Loading all first candidates beforehand overlaps their cache misses. */
-    private int[] findCandidates(long[] keys) {
-        int[] candidates = new int[keys.length];
-        for (int row = 0; row < keys.length; row++) {
-            int isValid = (int) (~keys[row] >> 63);
-            candidates[row] = firstRows[getSlot(keys[row]) & isValid] & isValid;
+        /** The first row of each key's slot plus 1. Loading them all beforehand overlaps their cache misses. */
+        private final int[] candidates;
+
+        int start;
+        int count;
+
+        Probe(Block block, List<Column> keyColumns) {
+            for (int index = 0; index < digits.size(); index++) {
+                columns.add(block.getColumn(new ColumnForm(
+                        keyColumns.get(index).name(), null, digits.get(index).dictionary())));
+            }
+            rowCount = block.getRowCount();
+            keys = new long[Math.min(rowCount, ScanCursor.VECTOR_SIZE)];
+            candidates = new int[keys.length];
         }
-        return candidates;
+
+        /** Returns false after the last row. */
+        boolean advance() {
+            start += count;
+            count = Math.min(keys.length, rowCount - start);
+            if (count == 0) {
+                return false;
+            }
+            Arrays.fill(keys, 0);
+            for (int index = 0; index < digits.size(); index++) {
+                appendDigit(digits.get(index), columns.get(index), start, count, keys, 0, false);
+            }
+            for (int index = 0; index < count; index++) {
+                int validMask = (int) (~keys[index] >> 63);
+                candidates[index] = firstRows[getSlot(keys[index]) & validMask] & validMask;
+            }
+            return true;
+        }
+
+        /** Returns a built row with the key at an index of the vector, or -1. */
+        int findFirstPartner(int index) {
+            return skipOtherKeys(candidates[index] - 1, index);
+        }
+
+        int findNextPartner(int index, int previousRow) {
+            return skipOtherKeys(nextRows[previousRow] - 1, index);
+        }
+
+        private int skipOtherKeys(int firstRow, int index) {
+            int row = firstRow;
+            while (!isDirect && row >= 0 && buildKeys[row] != keys[index]) {
+                row = nextRows[row] - 1;
+            }
+            return row;
+        }
     }
 
     private int getSlot(long key) {
-        return (int) ((key * multiplier) >>> shift);
+        return (int) (isDirect ? key : (key * HASH_MULTIPLIER) >>> shift);
     }
 
-    private long[] combineKeys(Block probe, List<Column> keys) {
-        long[] combined = new long[probe.getRowCount()];
-        for (int index = 0; index < keys.size(); index++) {
-            Digit digit = digits.get(index);
-            appendDigit(
-                    digit,
-                    probe.getColumn(new ColumnForm(keys.get(index).name(), null, digit.dictionary())),
-                    combined,
-                    false);
-        }
-        return combined;
-    }
-
-    private static void appendDigit(Digit digit, PackedColumn column, long[] keys, boolean isBuilding) {
-        long nullCode = column.dictionary == null ? -1 : column.dictionary.getNullCode();
-        Numbering numbering = digit.numbering();
+    /** Appends a vector of a column's rows to the keys from an offset on. */
+    private static void appendDigit(
+            Digit digit, PackedColumn column, int start, int count, long[] keys, int offset, boolean isBuilding) {
         long[] values = ScanCursor.borrowVector();
-        for (int start = 0; start < keys.length; start += values.length) {
-            int count = Math.min(values.length, keys.length - start);
-            column.readRange(start, count, values);
-            if (nullCode >= 0) {
-                PackedColumn.replace(values, count, nullCode, PackedColumn.NULL);
-            }
-            if (numbering == null) {
-                appendValues(values, count, digit.minimum(), digit.maximum(), keys, start);
-            }
-            for (int index = 0; numbering != null && index < count; index++) {
-                long key = keys[start + index];
-                keys[start + index] = (key < 0 || values[index] == PackedColumn.NULL)
-                        ? -1
-                        : isBuilding ? numbering.addPair(key, values[index]) : numbering.findPair(key, values[index]);
-            }
+        column.readRange(start, count, values);
+        if (column.dictionary != null && column.dictionary.getNullCode() >= 0) {
+            PackedColumn.replace(values, count, column.dictionary.getNullCode(), PackedColumn.NULL);
+        }
+        Numbering numbering = digit.numbering();
+        if (numbering == null) {
+            appendValues(values, count, digit.minimum(), digit.maximum() - digit.minimum(), keys, offset);
+        }
+        for (int index = 0; numbering != null && index < count; index++) {
+            long key = keys[offset + index];
+            keys[offset + index] = (key < 0 || values[index] == PackedColumn.NULL)
+                    ? -1
+                    : isBuilding ? numbering.addPair(key, values[index]) : numbering.findPair(key, values[index]);
         }
         ScanCursor.returnVector(values);
     }
 
-    private static void appendValues(long[] values, int count, long minimum, long maximum, long[] keys, int start) {
-        long radix = maximum - minimum + 1;
+    /** The difference of a value outside the range is negative or above span, even where it wraps around. */
+    private static void appendValues(long[] values, int count, long minimum, long span, long[] keys, int offset) {
         for (int index = 0; index < count; index++) {
-            long key = keys[start + index];
-            long isOutside = Flags.isLess(values[index], minimum) | Flags.isLess(maximum, values[index]);
-            keys[start + index] = (key * radix + values[index] - minimum) | -isOutside | (key >> 63);
+            long key = keys[offset + index];
+            long difference = values[index] - minimum;
+            keys[offset + index] = (key * (span + 1) + difference) | ((key | difference | (span - difference)) >> 63);
         }
     }
 }

@@ -93,9 +93,9 @@ final class JoinedBlock implements Block {
         return new JoinedBlock(siteId, DateRuns.createUndated(rows.length), selected, constants);
     }
 
-    /** Like {@link #selectRows}, for distinct ascending rows. */
-    JoinedBlock retainRows(int[] rows) {
-        return rows.length == getRowCount() ? this : selectRows(rows);
+    /** Like {@link #selectRows}, for distinct ascending rows, or null for all. */
+    JoinedBlock retainRows(int @Nullable [] rows) {
+        return (rows == null || rows.length == getRowCount()) ? this : selectRows(rows);
     }
 
     /** Adds the columns of a block with as many rows. */

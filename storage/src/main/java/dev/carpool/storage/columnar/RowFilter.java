@@ -3,10 +3,13 @@ package dev.carpool.storage.columnar;
 import dev.carpool.core.IntRanges;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Lists the rows of one block that pass a plan's filters. It is not thread-safe. */
 public final class RowFilter extends BlockScan {
-    private int[] rows = {};
+    /** Null while the accepted rows are the block's first ones, so that a filter that accepts all rows lists none. */
+    private int @Nullable [] rows;
+
     private int rowCount;
 
     private RowFilter(AggregationPlan plan) {
@@ -15,14 +18,20 @@ public final class RowFilter extends BlockScan {
 
     /** Returns the ascending rows on some dates that pass a plan's filters. */
     public static int[] findRows(AggregationPlan plan, Block block, IntRanges dates) {
-        return findRows(plan, block, dates, List.of());
+        int[] rows = findRows(plan, block, dates, List.of());
+        return rows != null ? rows : listFirstRows(block.getRowCount(), block.getRowCount());
     }
 
-    /** It may omit the rows that fail one of optionalRestrictions. */
-    static int[] findRows(AggregationPlan plan, Block block, IntRanges dates, List<Restriction> optionalRestrictions) {
+    /** Returns null for all rows of the block. It may omit the rows that fail one of optionalRestrictions. */
+    static int @Nullable [] findRows(
+            AggregationPlan plan, Block block, IntRanges dates, List<Restriction> optionalRestrictions) {
         RowFilter filter = new RowFilter(plan);
         filter.scanBlock(block, dates, optionalRestrictions);
-        int[] accepted = Arrays.copyOf(filter.rows, filter.rowCount);
+        int count = filter.rowCount;
+        if (count == block.getRowCount()) {
+            return null;
+        }
+        int[] accepted = filter.rows == null ? listFirstRows(count, count) : Arrays.copyOf(filter.rows, count);
         return filter.selectedRows == null
                 ? accepted
                 : new JoinedBlock.RowList(filter.selectedRows).selectRows(accepted);
@@ -33,10 +42,21 @@ public final class RowFilter extends BlockScan {
 
     @Override
     void addSelection(long[] codes, long[] keys) {
-        if (rowCount + cursor.count > rows.length) {
-            rows = Arrays.copyOf(rows, 2 * (rowCount + cursor.count));
+        int newCount = rowCount + cursor.count;
+        if (rows != null || cursor.findRangeStart() != rowCount) {
+            rows = rows == null
+                    ? listFirstRows(rowCount, 2 * newCount)
+                    : newCount > rows.length ? Arrays.copyOf(rows, 2 * newCount) : rows;
+            cursor.copyRows(rows, rowCount);
         }
-        cursor.copyRows(rows, rowCount);
-        rowCount += cursor.count;
+        rowCount = newCount;
+    }
+
+    private static int[] listFirstRows(int count, int capacity) {
+        int[] firstRows = new int[capacity];
+        for (int row = 0; row < count; row++) {
+            firstRows[row] = row;
+        }
+        return firstRows;
     }
 }

@@ -94,8 +94,9 @@ public final class RowPlanExecutor {
         });
     }
 
-    /** Returns the ascending rows on some dates for which all conjuncts are true. It may omit those that fail a restriction. */
-    int[] filterRows(Block block, List<Expression> conjuncts, IntRanges dates, List<Restriction> restrictions) {
+    /** Returns the ascending rows on some dates for which all conjuncts are true, or null for all rows. It may omit those that fail a restriction. */
+    int @Nullable [] filterRows(
+            Block block, List<Expression> conjuncts, IntRanges dates, List<Restriction> restrictions) {
         AggregationPlan plan = filters.computeIfAbsent(
                 conjuncts, _ -> planAggregation(new AggregateDefinition(NO_SOURCE, conjuncts, List.of(), List.of())));
         return RowFilter.findRows(plan, block, dates, restrictions);

@@ -134,9 +134,10 @@ final class RowPlanRun {
                 .mapToLong(value -> value == DateRanges.NULL_DATE ? PackedColumn.NULL : value)
                 .toArray();
         Block block = ColumnBlock.pack(siteId, dates.length, List.of(date.name()), List.of(values), _ -> null, -1);
-        IntRanges accepted =
-                IntRanges.from(Arrays.stream(executor.filterRows(block, conjuncts, IntRanges.ALL, List.of()))
-                        .map(row -> dates[row]));
+        int[] rows = executor.filterRows(block, conjuncts, IntRanges.ALL, List.of());
+        IntRanges accepted = rows == null
+                ? IntRanges.ALL
+                : IntRanges.from(Arrays.stream(rows).map(row -> dates[row]));
         remainingConjuncts.put(
                 input,
                 filter.conjuncts().stream()

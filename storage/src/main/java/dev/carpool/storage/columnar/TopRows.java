@@ -64,12 +64,21 @@ final class TopRows {
 
     private JoinedBlock selectCandidates(JoinedBlock batch, long bound) {
         RowPlan.SortKey key = keys.getFirst();
-        ValueBounds bounds = key.value() instanceof Column column ? batch.findBounds(column.name()) : null;
-        if (bounds != null
-                && toRank(bounds.minimum(), key) > bound
-                && toRank(bounds.maximum(), key) > bound
-                && (!bounds.hasNulls() || toRank(PackedColumn.NULL, key) > bound)) {
-            return batch.selectRows(new int[0]);
+        long lastValue = key.isDescending() ? -(bound + getNullOffset(key)) : bound + getNullOffset(key);
+        if (key.value() instanceof Column column && lastValue != PackedColumn.NULL) {
+            ValueSet values = key.isDescending()
+                    ? ValueSet.range(lastValue, Long.MAX_VALUE)
+                    : ValueSet.range(Long.MIN_VALUE, lastValue);
+            ValueBounds bounds = batch.findBounds(column.name());
+            if (bounds != null
+                    && !(bounds.hasNulls() && key.isNullsFirst())
+                    && values.toIntegers(null, bounds).getRangeCount() == 0) {
+                return batch.selectRows(new int[0]);
+            }
+            PackedColumn numbers = batch.getColumn(new ColumnForm(column.name(), null, null));
+            if (!(numbers.hasNulls && key.isNullsFirst())) {
+                return batch.selectRows(numbers.findRows(values, batch.getRowCount()));
+            }
         }
         long[] ranks = computeRanks(batch, key);
         return batch.selectRows(IntStream.range(0, ranks.length)
@@ -156,7 +165,11 @@ final class TopRows {
 
     /** NULL is the least integer and its own negation, and subtracting 1 turns it into the greatest. */
     private static long toRank(long value, RowPlan.SortKey key) {
-        return (key.isDescending() ? -value : value) - (key.isNullsFirst() ? 0 : 1);
+        return (key.isDescending() ? -value : value) - getNullOffset(key);
+    }
+
+    private static long getNullOffset(RowPlan.SortKey key) {
+        return key.isNullsFirst() ? 0 : 1;
     }
 
     private long[] readIntegers(JoinedBlock block, RowPlan.SortKey key) {
