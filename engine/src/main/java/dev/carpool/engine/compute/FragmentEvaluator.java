@@ -78,6 +78,8 @@ public final class FragmentEvaluator implements AutoCloseable {
     private final long maxResultMib;
     private final NativeMemoryGuard memoryGuard;
 
+    private final CostHistory costHistory = new CostHistory();
+
     final Materialization materialization;
 
     /**
@@ -204,8 +206,10 @@ public final class FragmentEvaluator implements AutoCloseable {
     }
 
     List<byte[]> evaluate(Request request, FragmentUse use, RequestTasks tasks) {
-        List<byte[]> chunks = use.countedKey() < 0 ? null : findDistinctValues(request, use, tasks);
-        return chunks != null ? chunks : evaluateRows(request, tasks);
+        return tasks.callWithPrediction(costHistory.createPrediction(request, use.countedKey()), () -> {
+            List<byte[]> chunks = use.countedKey() < 0 ? null : findDistinctValues(request, use, tasks);
+            return chunks != null ? chunks : evaluateRows(request, tasks);
+        });
     }
 
     private List<byte[]> evaluateRows(Request request, RequestTasks tasks) {

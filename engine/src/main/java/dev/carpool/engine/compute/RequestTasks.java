@@ -10,12 +10,14 @@ import dev.carpool.transport.codec.Compression;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the stages of one request on the workers, and collects its chunks. It is thread-safe. */
@@ -30,6 +32,8 @@ public final class RequestTasks {
     private final AtomicLong partialRowCount = new AtomicLong();
     private final AtomicLong resultBytes = new AtomicLong();
     private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
+
+    private volatile CostHistory.@Nullable Prediction prediction;
 
     RequestTasks(WorkerPool workers, BooleanSupplier isCancelled, long maxResultMib) {
         this(workers, isCancelled, maxResultMib, Long.MAX_VALUE);
@@ -48,11 +52,20 @@ public final class RequestTasks {
      */
     List<byte[]> computeIntermediate(long maxPartialRowCount, Function<RequestTasks, List<byte[]>> evaluation) {
         RequestTasks tasks = new RequestTasks(workers, isCancelled, Integer.MAX_VALUE, maxPartialRowCount);
+        tasks.prediction = prediction;
         try {
             return evaluation.apply(tasks);
         } finally {
             workerNanos.addAndGet(tasks.getWorkerNanos());
         }
+    }
+
+    /** Runs the whole request, whose tasks a prediction orders, and records its CPU time. */
+    <T> T callWithPrediction(CostHistory.Prediction newPrediction, Supplier<T> evaluation) {
+        prediction = newPrediction;
+        T result = evaluation.get();
+        newPrediction.recordNanos(getWorkerNanos());
+        return result;
     }
 
     /** Counts aggregate rows that a scan has yielded. */
@@ -66,11 +79,17 @@ public final class RequestTasks {
     /**
      * Runs a task for each input, and blocks until all have ended. The first failure stops the others.
      *
-     * @param inputRowCount the cost by which {@link WorkerPool#submit} orders the tasks
+     * @param inputRowCount the cost by which {@link WorkerPool#submit} orders the tasks, unless there is a prediction
      */
     <T, R> List<R> runStage(List<T> inputs, long inputRowCount, Function<T, R> work) {
+        CostHistory.Prediction current = prediction;
+        OptionalLong cpuNanos =
+                (current == null || inputs.isEmpty()) ? OptionalLong.empty() : current.predictNanos(inputRowCount);
         List<CompletableFuture<R>> results = inputs.stream()
-                .map(input -> workers.submit(inputRowCount, () -> runTask(input, work)))
+                .<Supplier<R>>map(input -> () -> runTask(input, work))
+                .map(task -> cpuNanos.isPresent()
+                        ? workers.submitPredicted(cpuNanos.getAsLong(), task)
+                        : workers.submit(inputRowCount, task))
                 .toList();
         WorkerPool.await(CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new)));
         return results.stream().map(CompletableFuture::join).toList();

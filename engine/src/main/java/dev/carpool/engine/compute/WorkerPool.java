@@ -29,6 +29,8 @@ public final class WorkerPool implements AutoCloseable {
     /** Work on this many rows, which takes about a second, has half of the maximum delay. */
     private static final double HALF_DELAY_ROW_COUNT = 4e6;
 
+    private static final double NANOS_PER_ROW = 250;
+
     /** SQL on at most this many rows counts as short. */
     private static final long MAX_SHORT_ROW_COUNT = 20_000;
 
@@ -52,7 +54,7 @@ public final class WorkerPool implements AutoCloseable {
      * The order of the tasks of one query or fragment. Tasks without one are bulk work that has just arrived.
      *
      * @param arrivalNanos a value of {@link System#nanoTime}
-     * @param baseRowCount a cost that is added to each task's own
+     * @param baseRowCount a cost that is added to each task's own; Long.MAX_VALUE orders the tasks last
      * @param queryCount the waiting queries, among which the cost is divided
      */
     public record Priority(boolean isInteractive, long arrivalNanos, long baseRowCount, int queryCount) {
@@ -78,9 +80,21 @@ public final class WorkerPool implements AutoCloseable {
     }
 
     public <T> CompletableFuture<T> submit(long inputRowCount, Supplier<T> work) {
+        return submitByCost((double) getPriority().baseRowCount() + (double) inputRowCount, work);
+    }
+
+    /** Like {@link #submit}, for a part of work whose CPU time is known. That replaces the priority's base cost, which is an estimate. */
+    <T> CompletableFuture<T> submitPredicted(long cpuNanos, Supplier<T> work) {
+        return submitByCost(
+                getPriority().baseRowCount() == Long.MAX_VALUE
+                        ? (double) Long.MAX_VALUE
+                        : (double) cpuNanos / NANOS_PER_ROW,
+                work);
+    }
+
+    private <T> CompletableFuture<T> submitByCost(double totalRowCount, Supplier<T> work) {
         Priority priority = getPriority();
-        double rowCount =
-                ((double) priority.baseRowCount() + (double) inputRowCount) / Math.max(1, priority.queryCount());
+        double rowCount = totalRowCount / Math.max(1, priority.queryCount());
         long delayNanos = (long) ((double) MAX_DELAY_NANOS * rowCount / (rowCount + HALF_DELAY_ROW_COUNT));
         return submitTask(WorkOwner.getCurrent(), TaskClass.BULK, getArrivalRank(priority) + delayNanos, work);
     }

@@ -58,6 +58,21 @@ class WorkerPoolTest {
         assertThat(order).containsExactly("old", "new", "large");
     }
 
+    @Test
+    void predictedTimeReplacesEveryBaseCostButTheGreatest() {
+        var _ = workers.submit(0, gate::join);
+        List<String> order = new CopyOnWriteArrayList<>();
+        List<CompletableFuture<Boolean>> results = List.of(
+                submitPredicted(Long.MAX_VALUE, Duration.ZERO, () -> order.add("last")),
+                submitPredicted(0, Duration.ofSeconds(5), () -> order.add("slow")),
+                submitPredicted(1_000_000_000, Duration.ofMillis(5), () -> order.add("fast")));
+
+        gate.complete(true);
+        results.forEach(CompletableFuture::join);
+
+        assertThat(order).containsExactly("fast", "slow", "last");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void startsATaskWhileTheOtherQueueOccupiesEveryWorker(boolean isInteractive) {
@@ -89,6 +104,12 @@ class WorkerPoolTest {
         user.call(() -> submitTask(false, 0, 0, () -> true)).join();
 
         assertThat(workers.hasBurstTaskWithin(window)).isTrue();
+    }
+
+    private CompletableFuture<Boolean> submitPredicted(long baseRowCount, Duration cpuTime, Supplier<Boolean> work) {
+        return WorkerPool.callWithPriority(
+                new WorkerPool.Priority(false, nowNanos, baseRowCount),
+                () -> workers.submitPredicted(cpuTime.toNanos(), work));
     }
 
     private CompletableFuture<Boolean> submitTask(
