@@ -36,7 +36,7 @@ We first blamed the heap and the compiler for the difference between an import a
 | Cache with class linking | 163 MiB | 89 MiB | 4.9 to 5.3 s |
 | Cache without class linking | 150 MiB | 76 MiB | 4.7 s |
 
-The cache does not lower the resident size, but makes more of it shared. Linking loads every recorded class at the start, so sites go without it.
+The cache does not lower the resident size, but makes more of it shared. Linking loads every recorded class at the start, so sites went without it. They [now use it](site-cpu-time.md#changes).
 Replaying the method profiles changed a site's CPU time up to the end of a burst from 13.5 to 13.3 s, so sites skip that too.
 A hub's start and first burst took 25.7 CPU seconds instead of 32.3, and a coordinator's 30.7 instead of 34.5.
 

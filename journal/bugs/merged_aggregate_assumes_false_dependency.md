@@ -1,6 +1,6 @@
 # A merged aggregate assumed a false dependency
 
-**Found by:** a profile of a cold burst. In one run of eight, each store checked a dependency on all of its rows, which took 2 CPU-seconds for 20 million rows.
+**Found by:** a profile of a cold burst. In one run of eight, each store checked a dependency on all of its rows, which took 2 CPU-seconds for 17 million rows.
 
 **Symptom:** Answers stayed right. But a site that finds such a dependency false fails the transfer. The leader then plans the query again, and stops sharing daily counts of distinct receipts for that table.
 
