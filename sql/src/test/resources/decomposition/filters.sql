@@ -129,3 +129,16 @@ SELECT count(*), count(s.site_id) FROM sales s FULL JOIN sites t ON t.site_id = 
 SELECT count(*), count(p.product_id) FROM sales s LEFT JOIN products p USING (product_id) WHERE s.site_id = 1;
 SELECT count(*) FROM (SELECT * FROM sales ORDER BY site_id, receipt_id, line_number LIMIT 20) s WHERE site_id = 2;
 SELECT count(*), (SELECT count(*) FROM sales) FROM sales WHERE site_id = 1;
+
+-- name: quotient_is_compared_in_the_scan
+-- fragment: sales where[case((quantity > 0.000), (cast(net_amount) < cast((quantity * 1.5))), case((quantity < 0.000), (cast(net_amount) > cast((quantity * 1.5))), null))]
+SELECT count(*) FROM sales WHERE net_amount / nullif(quantity, 0) < 1.5;
+
+-- name: compared_quotients
+SELECT net_amount / nullif(quantity, 0) >= 2, 0.25 <> discount_amount / nullif(-net_amount, 0), net_amount / -4 = -1.25,
+  net_amount / nullif(quantity, 0) > 0.333333333333333333, line_number / 4.0 <= 0.5, count(*) FROM sales GROUP BY 1, 2, 3, 4, 5;
+SELECT channel, count(*) FROM sales WHERE quantity <> 0 AND net_amount / quantity BETWEEN 0 AND 3 GROUP BY 1;
+SELECT sum(CASE WHEN quantity = 0 THEN 0 WHEN net_amount / quantity > 2.5 THEN 1 ELSE 2 END) FROM sales;
+SELECT net_amount / nullif(quantity, 0) > 2, count(*) FROM sales GROUP BY net_amount / nullif(quantity, 0)
+  HAVING net_amount / nullif(quantity, 0) < 5;
+SELECT DISTINCT net_amount / nullif(quantity, 0) > 2 FROM sales ORDER BY net_amount / nullif(quantity, 0) > 2;

@@ -188,6 +188,16 @@ class DecompositionTest {
                         error -> assertThat(error.getCode()).isEqualTo(ErrorCode.DIVISION_BY_ZERO));
     }
 
+    @Test
+    void comparedQuotientRaisesADivisionByZero() {
+        CompiledQuery query = databases.compile("SELECT count(*) FROM sales WHERE net_amount / discount_amount > 2");
+
+        assertThatThrownBy(() -> databases.execute(query))
+                .isInstanceOfSatisfying(
+                        CarpoolException.class,
+                        error -> assertThat(error.getCode()).isEqualTo(ErrorCode.DIVISION_BY_ZERO));
+    }
+
     private static Stream<DynamicTest> readCases(Path file) throws IOException {
         return Stream.of(Files.readString(file).split("(?m)^-- name: "))
                 .skip(1)

@@ -281,6 +281,11 @@ class ReductionTest {
             1 | SELECT count(*), max(day) FROM (SELECT item_id, day FROM sales INTERSECT ALL SELECT item_id, day FROM orders) t
             1 | SELECT count(DISTINCT code) FROM (SELECT code, day FROM sales EXCEPT ALL SELECT code, day FROM orders) t
             1 | SELECT count(*) FROM (SELECT code, 1 FROM sales UNION SELECT code, quantity FROM orders) t
+            1 | SELECT n, sum(t) FROM (SELECT rank() OVER (PARTITION BY site_id, code ORDER BY day) AS n, sum(amount) OVER (PARTITION BY code) AS t FROM sales) w GROUP BY 1
+            1 | SELECT count(DISTINCT code) FROM (SELECT code, day - lag(day) OVER (PARTITION BY code ORDER BY day) AS gap FROM sales) w WHERE gap > 2
+            0 | SELECT sum(n * t) FROM (SELECT count(*) OVER (PARTITION BY day) AS n, sum(amount) OVER (PARTITION BY code) AS t FROM sales) w
+            0 | SELECT sum(n * t) FROM (SELECT count(*) OVER (PARTITION BY day) AS n, sum(amount) OVER () AS t FROM sales) w
+            0 | SELECT count(DISTINCT code) FROM (SELECT code, count(*) OVER (PARTITION BY day) AS n FROM sales) w WHERE n > 600
             0 | SELECT count(*) FROM (SELECT item_id FROM items EXCEPT SELECT item_id FROM sales) t
             0 | SELECT count(*) FROM orders WHERE item_id NOT IN (SELECT item_id FROM sales)
             0 | SELECT code IN (SELECT code FROM sales WHERE bonus = 2), count(*) FROM orders GROUP BY 1

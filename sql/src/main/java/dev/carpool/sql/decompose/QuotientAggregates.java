@@ -13,6 +13,7 @@ import dev.carpool.core.expression.Expressions;
 import dev.carpool.core.expression.QuotientPart;
 import dev.carpool.sql.function.Casts;
 import dev.carpool.sql.function.ExpressionFactory;
+import dev.carpool.sql.function.QuotientComparisons;
 import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.plan.Relation.Aggregate;
 import dev.carpool.sql.plan.Relation.AggregateCall;
@@ -122,12 +123,7 @@ final class QuotientAggregates {
         Quotient(Call division, List<Expression> conjuncts) {
             this.division = division;
             this.conjuncts = conjuncts;
-            Expression original = division.arguments().getLast();
-            Expression value = CaseBranch.findOnlyNonNull(original).result();
-            divisor = original.equals(CaseBranch.createCase(
-                            compare("=", value, literal(0)), ExpressionFactory.nullOf(value.type()), value))
-                    ? value
-                    : original;
+            divisor = QuotientComparisons.removeNullIfZero(division.arguments().getLast());
         }
 
         /** Returns the list of the addends, like {@code $addends}. */

@@ -367,6 +367,7 @@ public final class ResidualPartitioner {
             when union.kind() == SetKind.UNION && union.isAll() -> findOperandKeys(union, values, ignoresNull);
             case SetOperation operation -> findSetKeys(operation, simplifyValues(values, ignoresNull));
             case Relation.Window window when isExpansion(window) -> findKeys(window.input(), values, ignoresNull);
+            case Relation.Window window -> findWindowKeys(window, simplifyValues(values, ignoresNull));
             case Aggregate aggregate
             when Relations.isPlainGroupBy(aggregate) -> findGroupKeys(aggregate, simplifyValues(values, ignoresNull));
             case Join join when !join.isLateral() -> findJoinKeys(join, simplifyValues(values, ignoresNull));
@@ -443,6 +444,23 @@ public final class ResidualPartitioner {
         return keys.isEmpty() || !values.stream().allMatch(keyColumns::contains)
                 ? Optional.empty()
                 : findKeys(aggregate.input(), keys, false);
+    }
+
+    /** Matches a window over a table's rows. One over groups is left to the steps of their aggregate, which are faster. */
+    private Optional<Map<Scan, List<Integer>>> findWindowKeys(Relation.Window window, List<Expression> values) {
+        if (Relations.streamNodes(window).anyMatch(Aggregate.class::isInstance)
+                || Relations.streamNodes(window)
+                        .noneMatch(node -> node instanceof Relation.Window input && isExpansion(input))) {
+            return Optional.empty();
+        }
+        List<Expression> common = window.calls().getFirst().getPartitionKeys().stream()
+                .filter(key -> window.calls().stream()
+                                .allMatch(call -> call.getPartitionKeys().contains(key))
+                        && canPartition(window.input(), key))
+                .toList();
+        return common.isEmpty() || !common.containsAll(values)
+                ? Optional.empty()
+                : findKeys(window.input(), values.isEmpty() ? common : values, false);
     }
 
     /** Like a left join, a subquery needs each input row in the partition of all the rows that match it. */

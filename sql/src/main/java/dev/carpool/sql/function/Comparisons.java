@@ -41,6 +41,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -162,6 +163,14 @@ public final class Comparisons {
                 return narrowed.get();
             }
         }
+        Expression value = left;
+        Expression bound = right;
+        UnaryOperator<Expression> compareDirectly = operand -> compareOperands(operator, operand, bound, type);
+        return QuotientComparisons.findComparison(operator, value, bound, compareDirectly)
+                .orElseGet(() -> compareDirectly.apply(value));
+    }
+
+    private static Expression compareOperands(String operator, Expression left, Expression right, SqlType type) {
         if (left.type().isExactNumber() && right.type().isExactNumber()) {
             return createExact(operator, Casts.removeWidening(left), Casts.removeWidening(right));
         }

@@ -6,6 +6,9 @@ import dev.carpool.core.expression.Expression.Column;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,6 +125,18 @@ public sealed interface Relation {
      * @param template the DuckDB SQL of the whole call with its OVER clause, with placeholders for the operands
      */
     record WindowCall(Column output, String template, List<Expression> operands) {
+        private static final Pattern PARTITION_CLAUSE = Pattern.compile(" OVER \\(PARTITION BY \\{([0-9{}, ]+)}");
+
+        /** Returns the operands of its PARTITION BY. */
+        public List<Expression> getPartitionKeys() {
+            Matcher matcher = PARTITION_CLAUSE.matcher(template);
+            return matcher.find()
+                    ? Stream.of(matcher.group(1).split("}, \\{", -1))
+                            .map(index -> operands.get(Integer.parseInt(index)))
+                            .toList()
+                    : List.of();
+        }
+
         /** Returns whether it repeats each row for the elements of a list, whatever the other rows are. */
         public boolean isExpansion() {
             return template.startsWith("unnest(");
