@@ -160,6 +160,7 @@ public final class Aggregation extends BlockScan {
 
     @Override
     void addSelection(long[] codes, long[] keys) {
+        cursor.sharedVectors.startSharing();
         int count = cursor.count;
         if (constantKey < 0) {
             startNumberKeys(keys);
@@ -191,6 +192,7 @@ public final class Aggregation extends BlockScan {
         } else {
             accumulators.addRows(cursor, runSelection, siteId, keys, isOneGroup ? findOnlyPosition(keys, count) : 0);
         }
+        cursor.sharedVectors.stopSharing();
     }
 
     /** Returns the column of the codes. */

@@ -45,6 +45,11 @@ final class PlanCompiler {
     /** Without it, each enclosing expression would try these again. */
     private final Set<Expression> uncombinableExpressions = new HashSet<>();
 
+    /** The expressions that occur several times, and that are not being compiled. */
+    private final Set<Expression> repeatedExpressions = new HashSet<>();
+
+    private final Map<Expression, RowFunction> sharedFunctions = new HashMap<>();
+
     private final FunctionCompiler functions = new FunctionCompiler(this::findOperand, this::findMappedNumber);
 
     /**
@@ -70,6 +75,12 @@ final class PlanCompiler {
         if (rollup.streamExpressions().anyMatch(Expressions::canFail)) {
             throw new UnsupportedAggregationException("An expression can fail, so it may see only its own rows");
         }
+        Set<Expression> visited = new HashSet<>();
+        for (Rollup.Term term : rollup.terms()) {
+            insertBuckets(term.arguments()).forEach(argument -> findRepetitions(argument, visited));
+            insertBuckets(term.filter()).forEach(conjunct -> findRepetitions(conjunct, visited));
+        }
+        insertBuckets(rollup.keys()).forEach(key -> findRepetitions(key, visited));
         Map<Expression, OperandUses> usesByOperand = new LinkedHashMap<>();
         for (Expression conjunct : insertBuckets(rollup.predicate())) {
             Expression operand = chooseOperand(conjunct);
@@ -276,7 +287,31 @@ final class PlanCompiler {
         return function;
     }
 
+    /** Collects the outermost calls and lookups that were visited before. */
+    private void findRepetitions(Expression expression, Set<Expression> visited) {
+        if (expression.getChildren().isEmpty()) {
+            return;
+        }
+        if (!visited.add(expression)) {
+            repeatedExpressions.add(expression);
+        } else if (expression.getChildren().size() <= FunctionCompiler.MAX_ARGUMENT_COUNT) {
+            expression.getChildren().forEach(child -> findRepetitions(child, visited));
+        }
+    }
+
     private @Nullable RowFunction findOperand(Expression expression) {
+        if (!repeatedExpressions.isEmpty() && repeatedExpressions.remove(expression)) {
+            RowFunction function = functions.findNumber(expression);
+            if (function != null
+                    && !(function instanceof RowFunction.Input || function instanceof RowFunction.Constant)
+                    && sharedFunctions.size() < SharedVectors.MAX_VECTOR_COUNT) {
+                sharedFunctions.put(expression, new RowFunction.Shared(sharedFunctions.size(), function));
+            }
+        }
+        RowFunction shared = sharedFunctions.isEmpty() ? null : sharedFunctions.get(expression);
+        if (shared != null) {
+            return shared;
+        }
         Column column = expression instanceof Literal ? null : findOnlyColumn(expression);
         if (column != null && isCoded(column)) {
             return findMapped(expression, false);

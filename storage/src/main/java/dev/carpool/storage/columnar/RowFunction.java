@@ -32,6 +32,7 @@ sealed interface RowFunction {
         return switch (this) {
             case Constant _, Input _, Mapped _ -> List.of();
             case NullableCodes nullable -> List.of(nullable.codes());
+            case Shared shared -> List.of(shared.function());
             case Unary unary -> List.of(unary.operand());
             case Scalar scalar -> List.of(scalar.operand());
             case Membership membership -> List.of(membership.operand());
@@ -162,6 +163,19 @@ sealed interface RowFunction {
         @Override
         public double getMagnitude(ScanCursor cursor) {
             return codes.getMagnitude(cursor);
+        }
+    }
+
+    /** A function that a plan has several times, and that {@link SharedVectors} evaluate once for each selection. */
+    record Shared(int vectorIndex, RowFunction function) implements RowFunction {
+        @Override
+        public boolean evaluate(ScanCursor cursor, long[] output) {
+            return cursor.sharedVectors.evaluate(this, cursor, output);
+        }
+
+        @Override
+        public double getMagnitude(ScanCursor cursor) {
+            return function.getMagnitude(cursor);
         }
     }
 

@@ -18,6 +18,7 @@ final class ScanCursor {
     final long[] constants;
 
     final @Nullable LookupTables tables;
+    final SharedVectors sharedVectors = new SharedVectors();
     int count;
 
     private int[] rows = {};
