@@ -161,7 +161,9 @@ final class ColumnarEvaluation {
     }
 
     private int countTasks(ScanPlan plan) {
-        return sizes.countTasks(plan.getCost(), plan.scans().size(), tasks.getIdleWorkerCount());
+        int scanCount = plan.scans().size();
+        return Math.max(sizes.countTasks(plan.getCost(), scanCount, tasks.getIdleWorkerCount()), (int)
+                Math.min(tasks.getMinTaskCount(), scanCount));
     }
 
     /** Assigns each scan, from the most expensive one, to the cheapest group. */

@@ -25,7 +25,7 @@ final class CostHistory {
             .executor(Runnable::run)
             .build();
 
-    /** The prediction for one request. Only the request's thread calls it. */
+    /** The prediction for one request. Its calls do not overlap. */
     final class Prediction {
         private final Request request;
         private final int countedKey;
@@ -53,6 +53,11 @@ final class CostHistory {
                 cpuNanos =
                         rate == null ? OptionalLong.empty() : OptionalLong.of((long) (rate * (double) plannedRowCount));
             }
+            return cpuNanos;
+        }
+
+        /** Returns the result of {@link #predictNanos}, or nothing before its first call. */
+        OptionalLong getNanos() {
             return cpuNanos;
         }
 

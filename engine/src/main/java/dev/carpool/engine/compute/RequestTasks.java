@@ -9,6 +9,7 @@ import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.Compression;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CancellationException;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 /** Runs the stages of one request on the workers, and collects its chunks. It is thread-safe. */
 public final class RequestTasks {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+    /** Tasks cannot be preempted, so a cheap read that arrives later can wait this long for a worker. */
+    private static final Duration MAX_TASK_DURATION = Duration.ofMillis(100);
 
     private final WorkerPool workers;
     private final BooleanSupplier isCancelled;
@@ -109,6 +113,12 @@ public final class RequestTasks {
     void restart() {
         failure.set(null);
         resultBytes.set(0);
+    }
+
+    /** Returns the number of tasks among which the request's predicted CPU time must be divided, at least 1. */
+    long getMinTaskCount() {
+        CostHistory.Prediction current = prediction;
+        return current == null ? 1 : 1 + current.getNanos().orElse(0) / MAX_TASK_DURATION.toNanos();
     }
 
     int getIdleWorkerCount() {
