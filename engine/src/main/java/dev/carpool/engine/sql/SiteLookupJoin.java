@@ -41,7 +41,7 @@ final class SiteLookupJoin {
     private final Rollup rollup;
     private RowPlan plan;
 
-    /** Throws {@link UnsupportedAggregationException} unless each lookup is by the site and by integer keys. */
+    /** Throws {@link UnsupportedAggregationException} unless each lookup is by the site and by integers or dates. */
     SiteLookupJoin(ComputeContext context, Preaggregation preaggregation) {
         this.context = context;
         executor = new RowPlanExecutor(context.aggregator(), context.references());
@@ -100,8 +100,9 @@ final class SiteLookupJoin {
             if (key.name().equals(table.siteColumn())
                     || !(replaceOperands(value) instanceof Column column)
                     || column.equals(AggregateRows.SITE)
-                    || !column.type().isInteger()
-                    || !key.type().isInteger()) {
+                    || !(key.type().equals(SqlType.DATE)
+                            ? column.type().equals(SqlType.DATE)
+                            : column.type().isInteger() && key.type().isInteger())) {
                 throw new UnsupportedAggregationException("Cannot join by key=" + Expressions.toSql(value));
             }
             leftKeys.add(column);

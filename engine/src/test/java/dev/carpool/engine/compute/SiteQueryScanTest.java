@@ -55,6 +55,8 @@ class SiteQueryScanTest {
             "SELECT customer, channel, discount FROM sales a WHERE a.? ORDER BY customer NULLS FIRST, channel DESC NULLS LAST LIMIT 30 OFFSET 5",
             "SELECT category, promotion FROM sales a LEFT JOIN products USING (product) WHERE a.? ORDER BY 1, 2 DESC LIMIT 40",
             "SELECT receipt, day FROM sales a WHERE day > DATE '2024-11-01' ORDER BY amount - discount DESC NULLS LAST LIMIT 3",
+            "SELECT channel, amount FROM sales a WHERE a.? ORDER BY channel DESC NULLS LAST, 2 LIMIT 6",
+            "SELECT channel, count(*), sum(amount) FROM sales WHERE (customer = 1000000007 OR receipt < 300000) AND product > 3 GROUP BY 1",
             "SELECT receipt, promotion FROM sales a ORDER BY promotion DESC LIMIT 1",
             "SELECT site_id, receipt, sum(amount), min(day) FROM sales a WHERE a.? GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 5",
             "SELECT a.line, b.amount FROM sales a JOIN sales b ON %s WHERE a.? ORDER BY b.amount LIMIT 9");
@@ -75,6 +77,8 @@ class SiteQueryScanTest {
             "channel = 'ch1'",
             "customer IS NULL",
             "customer = 5000000035",
+            "customer % 7 = 1",
+            "sold_at > TIMESTAMP '2024-11-30 12:00:00'",
             "customer IN (3, 1000000007, 82000000574)",
             "product = 99",
             "promotion NOT IN (41, 42, 43, 44, 45, 46, 47, 48, 49, 50, 51, 52, 53, 54, 55, 56, 57, 60)");

@@ -5,6 +5,7 @@ import dev.carpool.core.aggregate.DateRanges;
 import dev.carpool.storage.columnar.AggregationPlan.KeyPart;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,7 @@ abstract class BlockScan {
     /** A filter whose operand has long runs in the current block, and that is therefore not evaluated for each row. */
     private @Nullable PartScan skippingScan;
 
-    /** A filter whose accepted rows in the current block an index has found. */
+    /** A filter whose accepted rows in the current block an index or its runs have found. */
     private @Nullable PartScan indexedScan;
 
     private long[] indexedRows = {};
@@ -128,6 +129,9 @@ abstract class BlockScan {
         prepareParts();
         findIndexedRows(rowCount);
         startBlock(rowCount, dateCount);
+        if (indexedScan == null && runSelection == null) {
+            filterRuns(runs, dates);
+        }
         for (int index = 0; index < bounds.length; index += 2) {
             if (dateInput < 0) {
                 scanRows(runs.getStart(bounds[index]), runs.getStart(bounds[index + 1]));
@@ -218,6 +222,26 @@ abstract class BlockScan {
                 indexedScan = best;
                 indexedRows = bitmap;
             }
+        }
+    }
+
+    /** Evaluates the first narrowing filter once for each run of its operands, if it reads neither the site nor the date. */
+    private void filterRuns(DateRuns runs, IntRanges dates) {
+        PartScan first =
+                variableParts.stream().filter(this::shouldNarrow).findFirst().orElse(null);
+        if (first == null) {
+            return;
+        }
+        BitSet operands = new BitSet();
+        first.part.codes().collectInputs(operands);
+        long[] bitmap = operands.stream()
+                        .anyMatch(index -> plan.layout.isConstant(
+                                plan.steps.inputs().get(index).name()))
+                ? null
+                : RunFilter.findAcceptedRows(first.part, cursor, runs, dates);
+        if (bitmap != null) {
+            indexedScan = first;
+            indexedRows = bitmap;
         }
     }
 

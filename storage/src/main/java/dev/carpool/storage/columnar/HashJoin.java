@@ -22,10 +22,12 @@ final class HashJoin {
     private final List<Digit> digits = new ArrayList<>();
     private final long[] buildKeys;
 
-    /** Each slot has its first row plus 1, and each row the next one of its slot. */
+    /** The first row of each slot's key, plus 1. A key whose slot is taken has the next free one. */
     private final int[] firstRows;
 
+    /** For each row, the next one with its key, plus 1. */
     private final int[] nextRows;
+
     private final boolean isDirect;
     private final int shift;
 
@@ -88,7 +90,7 @@ final class HashJoin {
         nextRows = new int[buildKeys.length];
         for (int row = buildKeys.length - 1; row >= 0; row--) {
             if (buildKeys[row] >= 0) {
-                int slot = getSlot(buildKeys[row]);
+                int slot = findSlot(buildKeys[row]);
                 nextRows[row] = firstRows[slot];
                 firstRows[slot] = row + 1;
             }
@@ -102,9 +104,7 @@ final class HashJoin {
         int count = 0;
         for (Probe vector = new Probe(probe, keys); vector.advance(); ) {
             for (int index = 0; index < vector.count; index++) {
-                for (int other = vector.findFirstPartner(index);
-                        other >= 0;
-                        other = vector.findNextPartner(index, other)) {
+                for (int other = vector.findFirstPartner(index); other >= 0; other = nextRows[other] - 1) {
                     if (count == MAX_BATCH_PAIRS) {
                         output.accept(probeRows.clone(), buildRows.clone());
                         count = 0;
@@ -133,11 +133,13 @@ final class HashJoin {
 
     /** Sets the mark of each built row that has a partner. Only this method may have set any of them. */
     void markBuiltRows(Block probe, List<Column> keys, boolean[] marks) {
-        for (Probe vector = new Probe(probe, keys); vector.advance(); ) {
+        Probe vector = new Probe(probe, keys);
+        vector.skipRepeatedKeys();
+        while (vector.advance()) {
             for (int index = 0; index < vector.count; index++) {
                 for (int other = vector.findFirstPartner(index);
                         other >= 0 && !marks[other];
-                        other = vector.findNextPartner(index, other)) {
+                        other = nextRows[other] - 1) {
                     marks[other] = true;
                 }
             }
@@ -147,12 +149,12 @@ final class HashJoin {
     /** A cursor over the keys of a block, one vector at a time. */
     private final class Probe {
         private final List<PackedColumn> columns = new ArrayList<>();
-        private final int rowCount;
         private final long[] keys;
 
         /** The first row of each key's slot plus 1. Loading them all beforehand overlaps their cache misses. */
         private final int[] candidates;
 
+        private int rowCount;
         int start;
         int count;
 
@@ -164,6 +166,15 @@ final class HashJoin {
             rowCount = block.getRowCount();
             keys = new long[Math.min(rowCount, ScanCursor.VECTOR_SIZE)];
             candidates = new int[keys.length];
+        }
+
+        /** Reads one key for each run, if the only key column has runs. The positions are then no row numbers. */
+        void skipRepeatedKeys() {
+            PackedColumn column = columns.getFirst();
+            if (columns.size() == 1 && column.hasRuns()) {
+                columns.set(0, PackedColumn.pack(column.getStoredValues(), column.dictionary, null));
+                rowCount = column.size;
+            }
         }
 
         /** Returns false after the last row. */
@@ -186,20 +197,18 @@ final class HashJoin {
 
         /** Returns a built row with the key at an index of the vector, or -1. */
         int findFirstPartner(int index) {
-            return skipOtherKeys(candidates[index] - 1, index);
+            int row = candidates[index] - 1;
+            return (isDirect || row < 0 || buildKeys[row] == keys[index]) ? row : firstRows[findSlot(keys[index])] - 1;
         }
+    }
 
-        int findNextPartner(int index, int previousRow) {
-            return skipOtherKeys(nextRows[previousRow] - 1, index);
+    /** Returns the slot that has a key, or the free one for it. */
+    private int findSlot(long key) {
+        int slot = getSlot(key);
+        while (!isDirect && firstRows[slot] != 0 && buildKeys[firstRows[slot] - 1] != key) {
+            slot = (slot + 1) & (firstRows.length - 1);
         }
-
-        private int skipOtherKeys(int firstRow, int index) {
-            int row = firstRow;
-            while (!isDirect && row >= 0 && buildKeys[row] != keys[index]) {
-                row = nextRows[row] - 1;
-            }
-            return row;
-        }
+        return slot;
     }
 
     private int getSlot(long key) {

@@ -240,7 +240,8 @@ public final class PackedColumn implements Sized {
                 findEqual((int) (key - base), rows);
             }
         } else if (keys.getRangeCount() > 0) {
-            findMatches(keys, rows);
+            // The original set keeps its bitmap for the next block.
+            findMatches((dictionary == null && values.getMinimum(0) != NULL) ? values : keys, rows);
         }
         return runs == null
                 ? rows.build().toArray()

@@ -35,6 +35,11 @@ final class RowPlanRun {
     /** The keys of a join are listed for the other input only if that has this many times more rows. */
     private static final int MIN_ROWS_PER_LISTED_KEY = 4;
 
+    /** More keys select too many rows of a block to repay their search. */
+    private static final int MAX_LISTED_KEY_COUNT = 8192;
+
+    private static final int MAX_SORTED_KEY_COUNT = 65_536;
+
     private static final ValueSet TRUE = ValueSet.range(1, 1);
 
     private final RowPlanExecutor executor;
@@ -268,12 +273,9 @@ final class RowPlanRun {
             for (int index = 0; index < join.leftKeys().size(); index++) {
                 Column buildKey = (buildsLeft ? join.leftKeys() : join.rightKeys()).get(index);
                 if (buildKey.type().isInteger() || buildKey.type().equals(SqlType.DATE)) {
-                    PackedColumn keys = build.getColumn(new ColumnForm(buildKey.name(), null, null));
                     probeScope = probeScope.requireValues(
                             (buildsLeft ? join.rightKeys() : join.leftKeys()).get(index),
-                            listsKeys
-                                    ? ValueSet.ofNumbers(keys.getStoredValues())
-                                    : ValueSet.range(keys.minimum, keys.maximum));
+                            summarizeKeys(build.getColumn(new ColumnForm(buildKey.name(), null, null)), listsKeys));
                 }
             }
         }
@@ -281,6 +283,15 @@ final class RowPlanRun {
         BatchJoin operator = new BatchJoin(executor, join, build, buildsLeft, keepsUnmatched, output::addBatch);
         runOperator(buildsLeft ? join.right() : join.left(), probeScope, operator::addBatch);
         operator.finish();
+    }
+
+    /** Returns the values of a column, or their range if they are many or not to be listed. */
+    private static ValueSet summarizeKeys(PackedColumn keys, boolean listsKeys) {
+        ValueSet listed =
+                (listsKeys && keys.size <= MAX_SORTED_KEY_COUNT) ? ValueSet.ofNumbers(keys.getStoredValues()) : null;
+        return (listed != null && listed.getRangeCount() <= MAX_LISTED_KEY_COUNT)
+                ? listed
+                : ValueSet.range(keys.minimum, keys.maximum);
     }
 
     private void runAggregate(RowPlan.Aggregate aggregate, Scope scope, Output output) {

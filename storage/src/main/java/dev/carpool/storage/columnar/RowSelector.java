@@ -100,6 +100,7 @@ final class RowSelector {
         long[] bitmap = part.codes() instanceof RowFunction.Input(int inputIndex)
                 ? plan.indexes.findAcceptedRows(cursor.columns[inputIndex], part.map(), runs.countRows(dates))
                 : null;
+        bitmap = bitmap != null ? bitmap : RunFilter.findAcceptedRows(part, cursor, runs, dates);
         int[] rows = {};
         int count = 0;
         long[] codes = ScanCursor.borrowVector();

@@ -170,7 +170,7 @@ final class RunSelection {
     }
 
     /** Adds the runs of a function's inputs. Returns false if one is stored by row. */
-    private static boolean collectBitmaps(RowFunction function, ScanCursor cursor, List<RunBitmap> bitmaps) {
+    static boolean collectBitmaps(RowFunction function, ScanCursor cursor, List<RunBitmap> bitmaps) {
         return switch (function) {
             case RowFunction.Input input -> {
                 RunBitmap runs = cursor.columns[input.inputIndex()].runs;

@@ -6,14 +6,13 @@ import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.transport.codec.ColumnVector;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +31,9 @@ final class TopRows {
     /** No row with a greater rank of the first key is among the first. Null until that is known, and for a key of text. */
     private @Nullable Long maxRank;
 
+    /** The same bound for a first key of text, unless it is NULL. */
+    private @Nullable String lastText;
+
     TopRows(RowPlanExecutor executor, int siteId, RowPlan.Limit limit) {
         this.executor = executor;
         this.siteId = siteId;
@@ -43,7 +45,9 @@ final class TopRows {
     }
 
     void addBatch(JoinedBlock batch) {
-        JoinedBlock candidates = maxRank == null ? batch : selectCandidates(batch, maxRank);
+        JoinedBlock candidates = lastText != null
+                ? selectCandidates(batch, lastText)
+                : maxRank != null ? selectCandidates(batch, maxRank) : batch;
         if (candidates.getRowCount() > 0) {
             batches.add(candidates);
             rowCount += candidates.getRowCount();
@@ -81,9 +85,27 @@ final class TopRows {
             }
         }
         long[] ranks = computeRanks(batch, key);
-        return batch.selectRows(IntStream.range(0, ranks.length)
-                .filter(row -> ranks[row] <= bound)
-                .toArray());
+        return filterRows(batch, row -> ranks[row] <= bound);
+    }
+
+    private JoinedBlock selectCandidates(JoinedBlock batch, String bound) {
+        RowPlan.SortKey key = keys.getFirst();
+        ColumnVector.Texts texts = (ColumnVector.Texts) evaluateKey(batch, key);
+        int sign = key.isDescending() ? -1 : 1;
+        return filterRows(batch, row -> {
+            String text = texts.get(row);
+            return text == null ? key.isNullsFirst() : sign * ValueDictionary.compareCodePoints(text, bound) <= 0;
+        });
+    }
+
+    private static JoinedBlock filterRows(JoinedBlock batch, IntPredicate isAccepted) {
+        IntStream.Builder rows = IntStream.builder();
+        for (int row = 0; row < batch.getRowCount(); row++) {
+            if (isAccepted.test(row)) {
+                rows.add(row);
+            }
+        }
+        return batch.selectRows(rows.build().toArray());
     }
 
     private void removeExcessRows() {
@@ -130,6 +152,11 @@ final class TopRows {
                 }
             }
             tiedRows = Arrays.copyOf(tiedRows, tiedCount);
+            if (index == 0 && keys.getFirst().value().type().equals(SqlType.TEXT)) {
+                lastText = ((ColumnVector.Texts)
+                                evaluateKey(block.selectRows(new int[] {tiedRows[0]}), keys.getFirst()))
+                        .get(0);
+            }
         }
         Arrays.stream(tiedRows, 0, missingCount).forEach(firstRows);
         return firstRows.build().sorted().toArray();
@@ -182,8 +209,7 @@ final class TopRows {
         }
         long[] values = null;
         if (isNumber || type.equals(SqlType.TEXT)) {
-            ColumnVector vector =
-                    executor.projectRows(block, List.of(key.value())).columns().getFirst();
+            ColumnVector vector = evaluateKey(block, key);
             values = isNumber ? PackedColumn.toNumbers(vector) : rankTexts((ColumnVector.Texts) vector);
         }
         if (values == null) {
@@ -192,17 +218,18 @@ final class TopRows {
         return values;
     }
 
-    /** DuckDB compares the bytes of UTF-8. */
+    private ColumnVector evaluateKey(JoinedBlock block, RowPlan.SortKey key) {
+        return executor.projectRows(block, List.of(key.value())).columns().getFirst();
+    }
+
     private static long[] rankTexts(ColumnVector.Texts texts) {
         List<@Nullable String> values =
                 IntStream.range(0, texts.size()).mapToObj(texts::get).toList();
-        Comparator<String> order =
-                Comparator.comparing(text -> text.getBytes(StandardCharsets.UTF_8), Arrays::compareUnsigned);
         Map<String, Long> ranks = new HashMap<>();
         values.stream()
                 .filter(Objects::nonNull)
                 .distinct()
-                .sorted(order)
+                .sorted(ValueDictionary::compareCodePoints)
                 .forEachOrdered(text -> ranks.put(text, (long) ranks.size()));
         return values.stream()
                 .mapToLong(text -> ranks.getOrDefault(text, PackedColumn.NULL))

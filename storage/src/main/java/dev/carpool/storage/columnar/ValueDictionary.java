@@ -217,7 +217,7 @@ public final class ValueDictionary {
         };
     }
 
-    private static int compareCodePoints(String first, String second) {
+    static int compareCodePoints(String first, String second) {
         for (int index = 0; index < Math.min(first.length(), second.length()); index++) {
             if (first.charAt(index) != second.charAt(index)) {
                 return Integer.compare(first.codePointAt(index), second.codePointAt(index));

@@ -133,7 +133,7 @@ public final class ValueSet {
             long least = Math.max(bounds.minimum(), PackedColumn.NULL + 1);
             return (minima.length > 0 && minima[0] >= least && maxima[minima.length - 1] <= bounds.maximum())
                     ? this
-                    : intersect(range(least, bounds.maximum()));
+                    : clip(least, bounds.maximum());
         }
         Codes known = lastCodes;
         int codeCount = dictionary.size();
@@ -150,6 +150,20 @@ public final class ValueSet {
             lastCodes = known;
         }
         return known.codes();
+    }
+
+    private ValueSet clip(long least, long greatest) {
+        int found = Arrays.binarySearch(maxima, least);
+        int first = found >= 0 ? found : -found - 1;
+        found = Arrays.binarySearch(minima, greatest);
+        int end = least > greatest ? first : Math.max(first, found >= 0 ? found + 1 : -found - 1);
+        long[] lows = Arrays.copyOfRange(minima, first, end);
+        long[] highs = Arrays.copyOfRange(maxima, first, end);
+        if (first < end) {
+            lows[0] = Math.max(lows[0], least);
+            highs[highs.length - 1] = Math.min(highs[highs.length - 1], greatest);
+        }
+        return new ValueSet(lows, highs, Set.of(), false);
     }
 
     /** Returns the integers that are in both sets. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.transport.codec.ColumnVector;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -14,6 +15,27 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares the searches of packed columns with those of plain arrays. */
 class PackedColumnTest {
+    /** The steps make sets that fit their bitmap, that share its bits, and that span more than 63 bits. */
+    @Test
+    void rowsOfDenseAndSparseValuesMatchAFilter() {
+        Random random = new Random(1);
+        for (long step : List.of(1L, 4096L, 1_000_003L, Long.MAX_VALUE / 200)) {
+            for (int valueCount : List.of(1, 2, 50)) {
+                long[] values = random.longs(2000, -150, 150)
+                        .map(number -> number % 9 == 0 ? PackedColumn.NULL : number * step)
+                        .toArray();
+                long[] keys = random.longs(valueCount, -190, 190)
+                        .map(number -> number * step)
+                        .toArray();
+                assertThat(PackedColumn.pack(values.clone(), null, null)
+                                .findRows(ValueSet.ofNumbers(keys.clone()), values.length))
+                        .isEqualTo(IntStream.range(0, values.length)
+                                .filter(row -> Arrays.stream(keys).anyMatch(key -> key == values[row]))
+                                .toArray());
+            }
+        }
+    }
+
     private final Random random = new Random(Long.getLong("carpool.seed", 1));
 
     /** The spans lie on both sides of each width's limit. */
