@@ -19,3 +19,10 @@ SELECT product_id, sum(customer_id / nullif(net_amount, 0)), max(net_amount / nu
 SELECT channel, sum(net_amount / discount_amount) FILTER (WHERE discount_amount <> 0), max(CASE WHEN discount_amount > 0 THEN net_amount / discount_amount END) FROM sales GROUP BY 1;
 SELECT channel, avg(CASE WHEN discount_amount = 0 THEN NULL ELSE quantity / discount_amount END) FROM sales GROUP BY 1;
 SELECT channel, min(net_amount / discount_amount), avg(net_amount / discount_amount) FROM sales WHERE line_number / line_number = 1 AND discount_amount <> 0 GROUP BY 1
+
+-- name: a rounded quotient as a key, in a condition and in a measure
+SELECT round(net_amount / nullif(quantity, 0), 2), trunc(-net_amount / nullif(quantity, 0), 4), count(*) FROM sales GROUP BY 1, 2;
+SELECT floor(10 * discount_amount / nullif(net_amount + discount_amount, 0)), ceil(cost_amount / nullif(net_amount, 0) * 100), sum(quantity) FROM sales GROUP BY 1, 2;
+SELECT round(100 * (quantity / nullif(net_amount * 1301, 0)), 2), round(net_amount * 977 / nullif(quantity, 0)), count(*) FROM sales GROUP BY 1, 2;
+SELECT (cost_amount / net_amount)::numeric(9, 1), count(*) FROM sales WHERE net_amount <> 0 AND round(quantity / net_amount, 1) < 0.5 GROUP BY 1;
+SELECT channel, sum(round(net_amount / nullif(quantity, 0), 2)), max(CASE WHEN discount_amount <> 0 THEN round(quantity / discount_amount, 3) ELSE 0 END) FROM sales GROUP BY 1

@@ -8,6 +8,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.aggregate.Fragment;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.expression.QuotientPart;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.storage.DuckDbThreads;
@@ -196,6 +197,21 @@ class DecompositionTest {
                 .isInstanceOfSatisfying(
                         CarpoolException.class,
                         error -> assertThat(error.getCode()).isEqualTo(ErrorCode.DIVISION_BY_ZERO));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"round(%s, 2)", "floor(%s * 100)", "CAST(%s AS numeric(9, 1))"})
+    void roundedQuotientIsAnExactKey(String template) {
+        String key = template.formatted("net_amount / nullif(quantity, 0)");
+
+        assertThat(checkStatement("SELECT %s, count(*) FROM sales GROUP BY 1".formatted(key))
+                        .fragments()
+                        .getFirst()
+                        .definition()
+                        .keys())
+                .hasSize(3)
+                .allMatch(value -> value.type().isExactNumber()
+                        && value.streamNodes().anyMatch(node -> node.isCall(QuotientPart.FUNCTION_NAME)));
     }
 
     private static Stream<DynamicTest> readCases(Path file) throws IOException {

@@ -63,7 +63,7 @@ class QuotientScanTest {
     void partsMatchSqlWithoutStatements() {
         Snapshot snapshot = reads.sites.advance();
         for (String quotient : QUOTIENTS) {
-            String sql = "SELECT day, product, avg(%s), min(%1$s), max(%1$s) %s GROUP BY 1, 2"
+            String sql = "SELECT day, product, floor(%s), avg(%1$s), min(%1$s), max(%1$s) %s GROUP BY 1, 2, 3"
                     .formatted(quotient, TestingQueries.JOINS);
             List<AggregateDefinition> fragments = reads.compileFragments(sql).toList();
 

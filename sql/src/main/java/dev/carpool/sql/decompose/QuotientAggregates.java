@@ -13,6 +13,7 @@ import dev.carpool.core.expression.Expressions;
 import dev.carpool.core.expression.QuotientPart;
 import dev.carpool.sql.function.Casts;
 import dev.carpool.sql.function.ExpressionFactory;
+import dev.carpool.sql.function.Literals;
 import dev.carpool.sql.function.QuotientComparisons;
 import dev.carpool.sql.plan.Relation;
 import dev.carpool.sql.plan.Relation.Aggregate;
@@ -22,20 +23,28 @@ import dev.carpool.sql.rewrite.ColumnAllocator;
 import dev.carpool.sql.rewrite.Predicates;
 import dev.carpool.sql.rewrite.Relations;
 import dev.carpool.sql.rewrite.Substitution;
+import dev.carpool.sql.value.Types;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Replaces the sums, counts, minimums and maximums of a numeric quotient by measures of its {@link QuotientPart}s. Only the
- * operands of irregular quotients then remain keys, and the residual divides those, so it raises the query's errors.
+ * Replaces the sums, counts, minimums and maximums of a numeric quotient by measures of its {@link QuotientPart}s, and a rounded one
+ * by its rounded key. Only the operands of irregular quotients then remain keys, and the residual divides those, so it raises the query's errors.
  */
 final class QuotientAggregates {
     private static final int MAX_OPERAND_DIGITS = 18;
+
+    /** A regular quotient is on the same side as its key of each number with one more fractional digit than this. */
+    private static final int MAX_ROUNDED_SCALE = 4;
+
+    private static final Set<String> ROUNDING_NAMES = Set.of("round", "trunc", "floor", "ceil", "$fit");
 
     private final Catalog catalog;
     private final ColumnAllocator allocator;
@@ -46,8 +55,12 @@ final class QuotientAggregates {
         this.allocator = allocator;
     }
 
-    /** Returns nothing if no call has such an argument. An instance rewrites one aggregate. */
+    /** Returns nothing if the aggregate has no such quotient. An instance rewrites one aggregate. */
     Optional<Relation> rewrite(Aggregate aggregate, Function<Aggregate, Relation> decomposer) {
+        Aggregate rounded = replaceRoundings(aggregate);
+        if (!rounded.equals(aggregate)) {
+            return Optional.of(decomposer.apply(rounded));
+        }
         Map<Column, Expression> results = new HashMap<>();
         for (AggregateCall call : aggregate.calls()) {
             Expression result = findResult(call);
@@ -63,6 +76,67 @@ final class QuotientAggregates {
                         decomposer.apply(
                                 new Aggregate(aggregate.input(), aggregate.keys(), aggregate.groupingSets(), calls)),
                         Substitution.of(results).applyToValues(Relations.toIdentity(aggregate.getOutput()))));
+    }
+
+    private Aggregate replaceRoundings(Aggregate aggregate) {
+        return new Aggregate(
+                aggregate.input() instanceof Relation.Filter(Relation input, Expression predicate)
+                        ? new Relation.Filter(input, replaceRoundings(predicate))
+                        : aggregate.input(),
+                aggregate.keys().stream()
+                        .map(key -> new Relation.Assignment(key.output(), replaceRoundings(key.value())))
+                        .toList(),
+                aggregate.groupingSets(),
+                aggregate.calls().stream()
+                        .map(call -> Relations.mapOperands(call, this::replaceRoundings))
+                        .toList());
+    }
+
+    /** Rounding a number again does not change it, so only the argument of such a call is replaced. */
+    private Expression replaceRoundings(Expression expression) {
+        Expression argument =
+                (expression instanceof Call call && ROUNDING_NAMES.contains(call.name())) ? findRounded(call) : null;
+        return expression.mapChildren(child ->
+                (argument != null && child.equals(expression.getChildren().getFirst()))
+                        ? argument
+                        : replaceRoundings(child));
+    }
+
+    /** Returns null unless the call rounds a quotient that can fail, or its product with 100, to few digits. */
+    private @Nullable Expression findRounded(Call rounding) {
+        Expression value = rounding.arguments().getFirst();
+        Expression division = value;
+        for (int index = 0; index < 2 && value.isCall("*"); index++) {
+            BigDecimal factor = Literals.findNumber(value.getChildren().get(index));
+            if (factor != null && factor.compareTo(BigDecimal.valueOf(100)) == 0) {
+                division = value.getChildren().get(1 - index);
+            }
+        }
+        int shift = division.equals(value) ? 0 : 2;
+        BigDecimal scale = rounding.arguments().size() == 1
+                ? BigDecimal.ZERO
+                : Literals.findNumber(rounding.arguments().getLast());
+        if (!hasParts(division)
+                || !Expressions.canFail(division)
+                || scale == null
+                || scale.signum() < 0
+                || scale.intValue() > MAX_ROUNDED_SCALE - shift) {
+            return null;
+        }
+        Quotient quotient = new Quotient((Call) division, List.of());
+        Expression key = ExpressionFactory.arithmetic(
+                "*",
+                ExpressionFactory.coalesce(List.of(
+                        quotient.createPart(QuotientPart.SHORT_KEY), quotient.createPart(QuotientPart.LONG_KEY))),
+                Literals.of(BigDecimal.valueOf(1, QuotientPart.KEY_SCALE - shift), Types.NUMERIC));
+        Expression regular = rounding.arguments().size() == 1
+                ? call(rounding.name(), key)
+                : call(rounding.isCall("trunc") ? "trunc" : "round", key, literal(scale.intValue()));
+        // It counts as failing, so that the key is the number instead of its text.
+        Call text = (Call) ExpressionFactory.cast(regular, Types.NUMERIC);
+        return ExpressionFactory.coalesce(List.of(
+                new Call(text.name(), text.template(), text.arguments(), text.type(), true),
+                Substitution.of(Map.of(division, quotient.createIrregular())).apply(value)));
     }
 
     private @Nullable Expression findResult(AggregateCall call) {

@@ -40,7 +40,7 @@ public final class Literals {
     }
 
     /** Returns the value of a non-null integer or numeric literal, and null for any other expression. */
-    static @Nullable BigDecimal findNumber(Expression expression) {
+    public static @Nullable BigDecimal findNumber(Expression expression) {
         return switch (findValue(expression)) {
             case Long number -> BigDecimal.valueOf(number);
             case BigDecimal number -> number;
