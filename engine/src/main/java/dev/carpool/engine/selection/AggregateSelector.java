@@ -68,6 +68,9 @@ public final class AggregateSelector {
     /** Queued reads of this cost keep a worker busy for tens of milliseconds, so other work yields to them. */
     private static final int BUSY_ROWS_PER_WORKER = 10_000_000;
 
+    /** A queued read has no measured cost, and indexes make most far cheaper than their rows. See journal/idle-time.md. */
+    private static final double QUEUED_READ_WEIGHT = 0.3;
+
     private static final int MAX_UNPROCESSED_READS = 20_000;
     private static final int MAX_REQUEST_COUNT = 256;
     private static final int MAX_QUEUED_SEED_COUNT = 6;
@@ -317,7 +320,7 @@ public final class AggregateSelector {
                 key,
                 Objects.requireNonNull(inputs.get(key)),
                 demand,
-                1,
+                QUEUED_READ_WEIGHT,
                 MAX_QUEUED_SEED_COUNT,
                 builder.workers().getWorkerCount(),
                 () -> isClosed));
