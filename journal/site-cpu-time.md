@@ -51,7 +51,7 @@ Each change's own gain is its part of the profile, as a share of the store's ear
 | Change | Gain | Cost |
 | --- | --- | --- |
 | The warm-up also decodes, and has NULL keys, selective filters, filtered measures and two raw keys. A burst then deoptimizes 103 methods instead of 178. | 4% | About 2 CPU-s at the start |
-| A reference column is inserted with one statement instead of five, and its ranks are read as vectors | 3% | |
+| A reference column is inserted with one statement instead of five, and its ranks are read as vectors | 2% | |
 | With 32 pending requests, replies wait 150 ms for their packet instead of 20 | 2% | That delay, behind a queue |
 | Expressions compare without method handles and stay the same object if a rewrite changes nothing. A scan of a base aggregate is planned once, and one worker's steps need no further thread. | 4% | |
 | The site's AOT cache links its classes, and the training has base aggregates and all templates | 4% | 13 MiB of an idle site's memory, by [an earlier measurement](process-memory.md#aot-cache) |
@@ -65,9 +65,9 @@ The profiles also showed [a false dependency](bugs/merged_aggregate_assumes_fals
 | Option | Result |
 | --- | --- |
 | Replaying method profiles, recorded in this very burst | No gain beyond the class linking |
-| C1 alone | 18% less at the second store, but its kernels took half as long again, and they decide at a large one |
+| C1 alone | 17% less at the second store, but its kernels took half as long again, and they decide at a large one |
 | C2's thresholds 7 times lower, or 4 to 10 times higher | What the compiler gains or loses, the compiled code loses or gains |
-| Huge pages; `NewRatio=1`; `MaxTenuringThreshold=1` | No gain. At 64 million rows, the first and the last doubled the young collections' time. |
+| Huge pages; `NewRatio=1`; `MaxTenuringThreshold=1` | No gain. At 64 million rows, the first and the last together doubled the young collections' time. |
 | Storing the column costs across a restart | Not built. They take 2 CPU-s, but a hub asks only one site of each size. |
 
 ## The codecs
