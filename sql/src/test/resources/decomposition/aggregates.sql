@@ -148,3 +148,13 @@ SELECT concat_ws(channel, p.brand, p.product_id), sum(quantity) FROM sales LEFT 
 -- fragment: sales by[channel, sale_date] measures[SUM(net_amount)]
 SELECT concat(channel, ' on ', sale_date), sum(net_amount) FROM sales GROUP BY 1;
 SELECT concat_ws('/', sale_date, channel || '!'), sum(net_amount) FROM sales GROUP BY 1;
+
+-- name: integer_arithmetic_that_can_overflow
+SELECT channel, sum(line_number * product_id), avg(line_number - promotion_id), count(promotion_id + 1), min(-line_number), max(abs(line_number - product_id)) FROM sales GROUP BY 1;
+SELECT channel, sum(receipt_id - customer_id), max(receipt_id * line_number + 1), sum((line_number + 1) * net_amount), sum((line_number * 3)::bigint) FROM sales GROUP BY ROLLUP (1);
+SELECT site_id, sum(CASE WHEN line_number - 2 < 0 THEN net_amount ELSE 0.00 END), max(CASE WHEN line_number > 1 THEN line_number * 7 WHEN product_id > 3 THEN 1 END) FROM sales GROUP BY 1;
+SELECT sum(line_number + 1), count(line_number + 1), min(line_number + 1) FROM sales WHERE line_number > 100000
+
+-- name: overflow_on_rows_that_do_not_evaluate_it
+SELECT sum(line_number + 2147483646) FILTER (WHERE line_number = 1), min(CASE WHEN line_number = 1 THEN -2147483647 - line_number END) FROM sales;
+SELECT max(CASE WHEN line_number > 1 THEN 0 ELSE 9223372036854775806 + line_number END), min(-9223372036854775807 - line_number) FILTER (WHERE line_number = 1) FROM sales

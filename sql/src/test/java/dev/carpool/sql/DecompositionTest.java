@@ -214,6 +214,25 @@ class DecompositionTest {
                         && value.streamNodes().anyMatch(node -> node.isCall(QuotientPart.FUNCTION_NAME)));
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT sum(line_number + 2147483646) FROM sales",
+                "SELECT count(-2147483647 - line_number) FROM sales",
+                "SELECT min(line_number * 2000000000 - 2000000000) FROM sales",
+                "SELECT max(CASE WHEN line_number > 1 THEN 9223372036854775806 + line_number END) FROM sales",
+                "SELECT 1 FROM sales HAVING sum(line_number * 2000000000) < 0"
+            })
+    void aggregateOfIntegerArithmeticRaisesAnOverflowWithoutKeys(String sql) {
+        CompiledQuery query = databases.compile(sql);
+
+        assertThat(query.fragments().getFirst().definition().keys()).isEmpty();
+        assertThatThrownBy(() -> databases.execute(query))
+                .isInstanceOfSatisfying(
+                        CarpoolException.class,
+                        error -> assertThat(error.getCode()).isEqualTo(ErrorCode.NUMERIC_VALUE_OUT_OF_RANGE));
+    }
+
     private static Stream<DynamicTest> readCases(Path file) throws IOException {
         return Stream.of(Files.readString(file).split("(?m)^-- name: "))
                 .skip(1)

@@ -50,6 +50,10 @@ class ScalarFunctionScanTest {
             assertMatchesSql("SELECT channel, sum(%s), max(%1$s) %s GROUP BY 1".formatted(number, JOINS), snapshot);
         }
         assertMatchesSql(
+                "SELECT channel, sum(s.receipt - s.customer), max(s.promotion * s.product * 9000000)" + JOINS
+                        + " GROUP BY 1",
+                snapshot);
+        assertMatchesSql(
                 "SELECT CASE WHEN s.discount > s.quantity THEN 'a' WHEN s.channel = 'ch1' THEN 'b' WHEN s.amount > 9 THEN 'a' END, "
                         + "sum(amount)" + JOINS + " GROUP BY 1",
                 snapshot);

@@ -55,7 +55,7 @@ final class QuotientAggregates {
         this.allocator = allocator;
     }
 
-    /** Returns nothing if the aggregate has no such quotient. An instance rewrites one aggregate. */
+    /** Also applies {@link IntegerAggregates}. Returns nothing if neither changes the aggregate. An instance rewrites one aggregate. */
     Optional<Relation> rewrite(Aggregate aggregate, Function<Aggregate, Relation> decomposer) {
         Aggregate rounded = replaceRoundings(aggregate);
         if (!rounded.equals(aggregate)) {
@@ -64,6 +64,7 @@ final class QuotientAggregates {
         Map<Column, Expression> results = new HashMap<>();
         for (AggregateCall call : aggregate.calls()) {
             Expression result = findResult(call);
+            result = result != null ? result : IntegerAggregates.findResult(call, allocator, calls);
             if (result == null) {
                 calls.add(call);
             } else {

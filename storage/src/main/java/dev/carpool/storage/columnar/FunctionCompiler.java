@@ -180,6 +180,12 @@ record FunctionCompiler(
                                 values.get(1),
                                 arguments.get(0).type().scale(),
                                 arguments.get(1).type().scale()));
+            case "$exceeds_bigint/1" ->
+                // A greater value fails the bound on the operand's magnitude.
+                combine(
+                        arguments,
+                        this::findNumber,
+                        values -> isTrue(new Binary(Operator.LESS, new Constant(Long.MAX_VALUE), values.getFirst())));
             case "case/3" -> arguments.size() % 2 == 1 ? findCase(arguments, type) : null;
             default -> null;
         };
