@@ -3,7 +3,6 @@ package dev.carpool.engine.compute;
 import dev.carpool.core.IntRanges;
 import dev.carpool.storage.segment.Segment;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,10 +16,13 @@ import org.jspecify.annotations.Nullable;
 public record SiteRows(List<Segment> segments, @Nullable Segment changes, IntRanges dates) {
     /** Counts the rows of the segments on the dates. */
     public long countRows() {
-        return segments.stream()
-                .flatMapToInt(segment -> IntStream.range(0, segment.getBlockCount())
-                        .map(block -> segment.getDateRuns(block).countRows(dates)))
-                .asLongStream()
-                .sum();
+        long rowCount = 0;
+        for (Segment segment : segments) {
+            int blockCount = segment.getSpan().intersects(dates) ? segment.getBlockCount() : 0;
+            for (int block = 0; block < blockCount; block++) {
+                rowCount += segment.getDateRuns(block).countRows(dates);
+            }
+        }
+        return rowCount;
     }
 }

@@ -65,6 +65,9 @@ public final class SiteBlocks {
         this.rows = rows;
         dates = (isDated || rows.dates().isEmpty()) ? rows.dates() : IntRanges.ALL;
         for (Segment segment : rows.segments()) {
+            if (!segment.getSpan().intersects(dates)) {
+                continue;
+            }
             for (CachedBlock block : CachedBlock.listBlocks(caches, siteId, segment, dates, false)) {
                 bases.add(block);
                 segmentsByBlockId.put(block.id, segment);
@@ -96,7 +99,11 @@ public final class SiteBlocks {
     }
 
     public long countRows() {
-        return rows.countRows();
+        long rowCount = 0;
+        for (CachedBlock block : bases) {
+            rowCount += block.getDateRuns().countRows(dates);
+        }
+        return rowCount;
     }
 
     /** Returns the rows before the changes. */

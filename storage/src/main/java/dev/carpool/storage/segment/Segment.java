@@ -3,6 +3,7 @@ package dev.carpool.storage.segment;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.Checksums;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.storage.columnar.DateRuns;
@@ -31,6 +32,7 @@ public final class Segment {
 
     private final SegmentHeader header;
     private final long rowCount;
+    private final IntRanges span;
     private final Set<Long> prefetchedOffsets = ConcurrentHashMap.newKeySet();
     private volatile MemorySegment bytes;
     private volatile boolean isCorrupt;
@@ -42,6 +44,9 @@ public final class Segment {
         rowCount = header.blocks().stream()
                 .mapToLong(block -> block.dateRuns().getRowCount())
                 .sum();
+        span = IntRanges.unionAll(header.blocks().stream()
+                .map(block -> block.dateRuns().getSpan())
+                .toList());
     }
 
     /** Reads only the header. Throws DATA_CORRUPTED if it is damaged, or if bytes has another size than it states. */
@@ -110,6 +115,11 @@ public final class Segment {
 
     public long getRowCount() {
         return rowCount;
+    }
+
+    /** Returns a superset of the dates of the rows; all dates without a date column. */
+    public IntRanges getSpan() {
+        return span;
     }
 
     public int getBlockCount() {
