@@ -37,14 +37,14 @@ selective reads already knew how to use. The partition key comes from the plan i
 | One channel by department, for a quarter | 97 | 67 | The same |
 | The day query of a timestamp, without its kept result | 105 | 45 | Merging the runs of one hour |
 
-The figures of 1dfea8c0 above 2 s are first runs, and include compiling. The first fragment of 56 of these queries equalled DuckDB's on the same rows, and the others were not compared.
-`SiteQueryScanTest` compares 40 shapes under deletes and reference changes. A shard of 3 stores on the `varied` templates had 313 compared answers, all right.
+The figures of 1dfea8c0 above 2 s are first runs, and include compiling. The first run of 45 of these queries equalled DuckDB's on the same rows, and the others were not compared.
+`SiteQueryScanTest` compares about 40 shapes under deletes and reference changes. A shard of 3 stores on the `varied` templates had 313 compared answers, all right.
 
 ## Costs
 
 No stored format changed, and no cache was added. A search of runs caches the column's numbers, at about 0.6 bytes a row, which a scan did before too.
 
-A plan adds some bytes to a new definition on a site link. A derived source's SQL is now interned between its literals, so a second look-up of one shape costs under 80 bytes instead of its whole text of about 900.
+A plan adds some bytes to a new definition on a site link. A derived source's SQL is now interned between its literals, so a second look-up of one shape no longer sends the whole text, of about 900 bytes. In `RequestCodecTest` it costs under 80.
 The filters that narrow DuckDB's input do not cross site links.
 
 ## Not built, or rejected

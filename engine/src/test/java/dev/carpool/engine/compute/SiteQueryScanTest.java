@@ -57,6 +57,8 @@ class SiteQueryScanTest {
             "SELECT receipt, day FROM sales a WHERE day > DATE '2024-11-01' ORDER BY amount - discount DESC NULLS LAST LIMIT 3",
             "SELECT channel, amount FROM sales a WHERE a.? ORDER BY channel DESC NULLS LAST, 2 LIMIT 6",
             "SELECT channel, count(*), sum(amount) FROM sales WHERE (customer = 1000000007 OR receipt < 300000) AND product > 3 GROUP BY 1",
+            "SELECT b.channel, b.customer, b.ratio, a.line FROM sales a LEFT JOIN sales b ON %s AND b.? WHERE a.? ORDER BY a.sold_at, a.receipt, a.line, b.line LIMIT 12",
+            "SELECT count(*), sum(lines) FROM stock k JOIN (SELECT site_id, min(product) AS product, count(*) AS lines FROM sales a WHERE a.? GROUP BY site_id, receipt) b ON b.site_id = k.site_id AND b.lines = k.product AND k.product > b.product",
             "SELECT receipt, promotion FROM sales a ORDER BY promotion DESC LIMIT 1",
             "SELECT site_id, receipt, sum(amount), min(day) FROM sales a WHERE a.? GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 5",
             "SELECT a.line, b.amount FROM sales a JOIN sales b ON %s WHERE a.? ORDER BY b.amount LIMIT 9");

@@ -113,6 +113,23 @@ public final class RowPlanExecutor {
                         .toList());
     }
 
+    /** Returns equal rows that refer to no other block. */
+    JoinedBlock copyRows(JoinedBlock rows, List<Column> columns) {
+        BlockLayout layout = aggregator.createLayout(columns, null, RowPlan::getCopiedColumn);
+        List<String> names = layout.getNames();
+        return JoinedBlock.renameColumns(
+                rows.getSiteId(),
+                new ColumnBlock(
+                        rows.getSiteId(),
+                        DateRuns.createUndated(rows.getRowCount()),
+                        names,
+                        columns.stream()
+                                .map(column -> rows.getColumn(layout.getIdentityForm(column)))
+                                .toList()),
+                names,
+                columns);
+    }
+
     AggregationPlan planAggregation(AggregateDefinition definition) {
         return planRollup(Rollup.fromRows(definition, null));
     }

@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -160,13 +159,9 @@ final class RowPlanRun {
     }
 
     private JoinedBlock collectRows(RowPlan plan, Scope scope) {
-        List<JoinedBlock> batches = new ArrayList<>();
-        AtomicLong rowCount = new AtomicLong();
-        runOperator(plan, scope, batch -> {
-            executor.verifyRowCount(rowCount.addAndGet(batch.getRowCount()));
-            batches.add(batch);
-        });
-        return JoinedBlock.concatenate(siteId, batches, plan.listOutputs());
+        HeldRows rows = new HeldRows(executor, siteId, plan);
+        runOperator(plan, scope, rows);
+        return rows.toBlock();
     }
 
     /** Runs a join or an aggregate on one partition at a time, if it has a partition key. */
@@ -190,9 +185,17 @@ final class RowPlanRun {
     private void runPartition(RowPlan plan, PartitionKey key, Scope scope, Output output) {
         AtomicBoolean hasOutput = new AtomicBoolean();
         try {
-            runWhole(plan, scope, batch -> {
-                hasOutput.set(true);
-                output.addBatch(batch);
+            runWhole(plan, scope, new Output() {
+                @Override
+                public void addBatch(JoinedBlock batch) {
+                    hasOutput.set(true);
+                    output.addBatch(batch);
+                }
+
+                @Override
+                public void finishPartition(Set<Column> keys) {
+                    output.finishPartition(keys);
+                }
             });
             output.finishPartition(key.outputs());
         } catch (UnsupportedAggregationException e) {
@@ -281,7 +284,17 @@ final class RowPlanRun {
         }
 
         BatchJoin operator = new BatchJoin(executor, join, build, buildsLeft, keepsUnmatched, output::addBatch);
-        runOperator(buildsLeft ? join.right() : join.left(), probeScope, operator::addBatch);
+        runOperator(buildsLeft ? join.right() : join.left(), probeScope, new Output() {
+            @Override
+            public void addBatch(JoinedBlock batch) {
+                operator.addBatch(batch);
+            }
+
+            @Override
+            public void finishPartition(Set<Column> keys) {
+                output.finishPartition(Set.of());
+            }
+        });
         operator.finish();
     }
 
@@ -324,7 +337,7 @@ final class RowPlanRun {
             sources.replaceAll((_, source) -> source.withParts(source.parts().reversed()));
         }
         TopRows rows = new TopRows(executor, siteId, limit);
-        runOperator(limit.input(), new Scope(sources, Map.of(), false), rows::addBatch);
+        runOperator(limit.input(), new Scope(sources, Map.of(), false), rows);
         emitRows(rows.finish(), output);
     }
 

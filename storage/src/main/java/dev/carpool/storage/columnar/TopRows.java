@@ -6,27 +6,24 @@ import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.transport.codec.ColumnVector;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the first rows of a {@link RowPlan.Limit}'s order. It evaluates a key only for rows that tie on the earlier ones. It is not thread-safe. */
-final class TopRows {
+final class TopRows implements RowPlanRun.Output {
     private static final int MIN_BUFFER_SIZE = 1024;
 
     private final RowPlanExecutor executor;
-    private final int siteId;
-    private final List<Column> outputs;
     private final List<RowPlan.SortKey> keys;
     private final long maxRowCount;
-    private final List<JoinedBlock> batches = new ArrayList<>();
-    private long rowCount;
+    private final HeldRows rows;
 
     /** No row with a greater rank of the first key is among the first. Null until that is known, and for a key of text. */
     private @Nullable Long maxRank;
@@ -36,34 +33,37 @@ final class TopRows {
 
     TopRows(RowPlanExecutor executor, int siteId, RowPlan.Limit limit) {
         this.executor = executor;
-        this.siteId = siteId;
-        outputs = limit.listOutputs();
+        rows = new HeldRows(executor, siteId, limit);
         keys = limit.keys().stream()
                 .filter(key -> !Expressions.streamColumns(key.value()).allMatch(AggregateRows.SITE::equals))
                 .toList();
         maxRowCount = limit.rowCount();
     }
 
-    void addBatch(JoinedBlock batch) {
+    @Override
+    public void addBatch(JoinedBlock batch) {
         JoinedBlock candidates = lastText != null
                 ? selectCandidates(batch, lastText)
                 : maxRank != null ? selectCandidates(batch, maxRank) : batch;
         if (candidates.getRowCount() > 0) {
-            batches.add(candidates);
-            rowCount += candidates.getRowCount();
+            rows.addBatch(candidates);
         }
-        if (rowCount / 2 > maxRowCount) {
-            removeExcessRows();
+        if (rows.getRowCount() / 2 > maxRowCount) {
+            rows.retainRows(findFirstRows(rows.toBlock()));
         }
-        executor.verifyRowCount(rowCount);
+    }
+
+    @Override
+    public void finishPartition(Set<Column> partitionKeys) {
+        rows.finishPartition(partitionKeys);
     }
 
     /** Returns the first rows, in any order. */
     JoinedBlock finish() {
-        if (rowCount > maxRowCount) {
-            removeExcessRows();
+        if (rows.getRowCount() > maxRowCount) {
+            rows.retainRows(findFirstRows(rows.toBlock()));
         }
-        return JoinedBlock.concatenate(siteId, batches, outputs);
+        return rows.toBlock();
     }
 
     private JoinedBlock selectCandidates(JoinedBlock batch, long bound) {
@@ -99,35 +99,13 @@ final class TopRows {
     }
 
     private static JoinedBlock filterRows(JoinedBlock batch, IntPredicate isAccepted) {
-        IntStream.Builder rows = IntStream.builder();
+        IntStream.Builder accepted = IntStream.builder();
         for (int row = 0; row < batch.getRowCount(); row++) {
             if (isAccepted.test(row)) {
-                rows.add(row);
+                accepted.add(row);
             }
         }
-        return batch.selectRows(rows.build().toArray());
-    }
-
-    private void removeExcessRows() {
-        int[] rows = findFirstRows(JoinedBlock.concatenate(siteId, batches, outputs));
-        int index = 0;
-        int start = 0;
-        for (int batch = 0; batch < batches.size(); batch++) {
-            int offset = start;
-            int firstIndex = index;
-            start += batches.get(batch).getRowCount();
-            while (index < rows.length && rows[index] < start) {
-                index++;
-            }
-            batches.set(
-                    batch,
-                    batches.get(batch)
-                            .selectRows(Arrays.stream(rows, firstIndex, index)
-                                    .map(row -> row - offset)
-                                    .toArray()));
-        }
-        batches.removeIf(batch -> batch.getRowCount() == 0);
-        rowCount = rows.length;
+        return batch.selectRows(accepted.build().toArray());
     }
 
     /** Returns maxRowCount ascending rows of a block that has more. */
