@@ -23,7 +23,7 @@ selective reads already knew how to use. The partition key comes from the plan i
 | One customer's last 100 lines | 8,700 | 30 | The limit operator, and the search of runs |
 | One customer's last 20 receipts | 3,900 | 30 | The same |
 | One customer's lines, without a limit | 450 | 12 | The search of runs alone |
-| A product's last 20 sales | 2,500 | 30 to 180 | The limit operator |
+| A product's last 20 sales | 2,500 | 13 | The limit operator; 30 to 180 before it skipped blocks ahead of their filter |
 | A quarter's 20 largest lines | 660 | 36 | The limit operator; 150 before it searched for candidates with `findRows` |
 | A month's 20 largest receipts | 400 | 90 | The limit operator |
 | Products bought with one product in a month, with a date on one side only | 3,800 | 15 to 40 | Filters on stored blocks, and the restriction |
@@ -43,6 +43,8 @@ The figures of 1dfea8c0 above 2 s are first runs, and include compiling. The fir
 ## Costs
 
 No stored format changed, and no cache was added. A search of runs caches the column's numbers, at about 0.6 bytes a row, which a scan did before too.
+
+A batch refers to its partition's groups and gathered columns, so a limit over a grouping would have kept those of many partitions. Held rows are therefore copied when their partition ends.
 
 A plan adds some bytes to a new definition on a site link. A derived source's SQL is now interned between its literals, so a second look-up of one shape no longer sends the whole text, of about 900 bytes. In `RequestCodecTest` it costs under 80.
 The filters that narrow DuckDB's input do not cross site links.

@@ -21,6 +21,8 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Compares site-local joins, subqueries and groupings in Java with plain SQL, while rows and reference tables change. */
 class SiteQueryScanTest {
@@ -147,16 +149,25 @@ class SiteQueryScanTest {
                 .isEmpty();
     }
 
-    /** Site 1's receipts grow with the date, and its second segment starts on 2024-11-05. */
-    @Test
-    void joinReadsOnlyTheBlocksWithTheReceiptsOfItsDatedSide() {
-        String sql = "SELECT count(*) FROM sales a JOIN sales b ON %s WHERE a.day = DATE '2024-11-25'"
-                .formatted(SAME_RECEIPT);
+    /**
+     * Site 1's receipts grow with the date, and its second segment starts on 2024-11-05. A date with changes has the bounds of all
+     * changes, so the limit reads it.
+     */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "SELECT count(*) FROM sales a JOIN sales b ON %s WHERE a.day = DATE '2024-11-25' | 0.6",
+                "SELECT receipt, amount FROM sales WHERE product = 1 ORDER BY sold_at DESC LIMIT 3 | 0.9"
+            })
+    void joinsAndLimitsSkipTheBlocksThatTheirBoundsExclude(String template, double maxShare) {
+        String sql = template.formatted(SAME_RECEIPT);
         TestingSites.Snapshot snapshot = reads.sites.advance();
         double initialCount = reads.countScannedRows("segment");
         reads.assertMatchesSql(new Read(sql, reads.compileFragment(sql), IntRanges.of(1), IntRanges.ALL), snapshot);
         assertThat(reads.countScannedRows("segment") - initialCount)
-                .isBetween(1.0, reads.sites.database.queryLong("SELECT count(*) FROM sales WHERE site_id = 1") * 0.6);
+                .isBetween(
+                        1.0, reads.sites.database.queryLong("SELECT count(*) FROM sales WHERE site_id = 1") * maxShare);
     }
 
     @Test

@@ -54,6 +54,11 @@ final class RowPlanRun {
         /** The batch is not empty. Its dates mean nothing. */
         void addBatch(JoinedBlock batch);
 
+        /** Returns false only if the bounds of a table's block show that none of its rows would be kept. */
+        default boolean mayKeepRows(JoinedBlock block) {
+            return true;
+        }
+
         /** States that no later row has a value of one of the keys that an earlier row had. */
         default void finishPartition(Set<Column> keys) {}
     }
@@ -231,8 +236,11 @@ final class RowPlanRun {
             }
         });
         for (Part part : scope.getSource(input).parts()) {
-            executor.reportProgress(part.countRows());
             JoinedBlock block = JoinedBlock.renameColumns(siteId, part.block(), input.storedNames(), input.outputs());
+            if (!output.mayKeepRows(block)) {
+                continue;
+            }
+            executor.reportProgress(part.countRows());
             emitRows(
                     (conjuncts.isEmpty() && restrictions.isEmpty() && part.countRows() == block.getRowCount())
                             ? block

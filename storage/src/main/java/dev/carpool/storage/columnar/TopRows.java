@@ -66,22 +66,30 @@ final class TopRows implements RowPlanRun.Output {
         return rows.toBlock();
     }
 
+    @Override
+    public boolean mayKeepRows(JoinedBlock block) {
+        Long bound = maxRank;
+        if (bound == null || !(keys.getFirst().value() instanceof Column column)) {
+            return true;
+        }
+        ValueBounds bounds = block.findBounds(column.name());
+        return bounds == null
+                || toRank(bounds.minimum(), keys.getFirst()) <= bound
+                || toRank(bounds.maximum(), keys.getFirst()) <= bound
+                || (bounds.hasNulls() && toRank(PackedColumn.NULL, keys.getFirst()) <= bound);
+    }
+
     private JoinedBlock selectCandidates(JoinedBlock batch, long bound) {
         RowPlan.SortKey key = keys.getFirst();
         long lastValue = key.isDescending() ? -(bound + getNullOffset(key)) : bound + getNullOffset(key);
         if (key.value() instanceof Column column && lastValue != PackedColumn.NULL) {
-            ValueSet values = key.isDescending()
-                    ? ValueSet.range(lastValue, Long.MAX_VALUE)
-                    : ValueSet.range(Long.MIN_VALUE, lastValue);
-            ValueBounds bounds = batch.findBounds(column.name());
-            if (bounds != null
-                    && !(bounds.hasNulls() && key.isNullsFirst())
-                    && values.toIntegers(null, bounds).getRangeCount() == 0) {
-                return batch.selectRows(new int[0]);
-            }
             PackedColumn numbers = batch.getColumn(new ColumnForm(column.name(), null, null));
             if (!(numbers.hasNulls && key.isNullsFirst())) {
-                return batch.selectRows(numbers.findRows(values, batch.getRowCount()));
+                return batch.selectRows(numbers.findRows(
+                        key.isDescending()
+                                ? ValueSet.range(lastValue, Long.MAX_VALUE)
+                                : ValueSet.range(Long.MIN_VALUE, lastValue),
+                        batch.getRowCount()));
             }
         }
         long[] ranks = computeRanks(batch, key);
