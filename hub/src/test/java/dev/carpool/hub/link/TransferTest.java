@@ -167,6 +167,20 @@ class TransferTest {
     }
 
     @Test
+    void aPrioritizedTransferCrossesTheLinkOnce() {
+        long version = commitRandomSales(ROW_COUNT);
+        ColumnRequest request = new ColumnRequest(
+                "sales", version, List.of(), List.of("sale_date", "receipt_id", "amount"), List.of(IntRanges.ALL));
+
+        CompletableFuture<Transfer> background = cluster.getGateway(0).fetchColumns(1, request, List.of());
+        CompletableFuture<?> prioritized = cluster.getGateway(0).prioritizeColumns(1, request, List.of(7L));
+
+        assertThatThrownBy(prioritized::join).hasCauseInstanceOf(TransferDeclinedException.class);
+        long payloadBytes = getSize(background.join());
+        assertThat(cluster.getProxy(1, 0).getBytesFromSite()).isBetween(payloadBytes, payloadBytes * 5 / 4);
+    }
+
+    @Test
     void changeLogsSurviveCancelledConcurrentAndRepeatedRequests() throws IOException {
         Map<String, List<String>> columns = Map.of("stock", List.of("on_hand", "product_id"));
         List<Column> signedColumns =
