@@ -32,6 +32,21 @@ Single runs of one build; the answers were **not checked**. A compiler shared th
 
 So no cost showed, but the runs cannot exclude one of about 1 MB. Replacement once saved 3.7 MB of such a run ([materialization-policy.md](materialization-policy.md#three-typical-stores-on-a-cluster)), which bounds it.
 
+## The store's cost for each read
+
+30 tiny stores and a warehouse at one hub, on four cores, with three bursts of 1,000 different queries. The oracle agreed with the 384 answers that it compared. CPU seconds of one profile:
+
+| Burst | The hub, without its JIT | Collecting the sites' inputs | Saving the state | Maintenance |
+| --- | --- | --- | --- | --- |
+| Cold | 16.0 | 0.9 | 0.8 | 0.4 |
+| Second, mostly from aggregates | 9.2 | 0.7 | 1.2 | 0.2 |
+| Third, mostly from columns | 2.5 | 0.1 | 0.05 | Under 0.02 |
+
+So a read from columns costs little. Most of the maintenance encoded the descriptions of old and pinned revisions, only to check them for damage. It now skips those that were never encoded, which was not measured again.
+Before this profile, each site of a read from aggregates also listed all connected sites, which visits 640 channels in the whole chain. By estimate, that took 20 us each time.
+
+By the code, the decoding limits do not serialize a cold burst: with a heap of 19 GiB, a transfer of up to 38 MB of decoded rows takes no permit. Appends to the change logs share two permits, and those of all sites took about 0.02 s in the third burst.
+
 ## Unrelated queries
 
 An outside run found that 99 unrelated queries on a star schema cost 77% more than with `none`. Its queries were not available, so three traces ran on four hotels:

@@ -138,6 +138,11 @@ public final class AggregateRevision {
         return storedDescription;
     }
 
+    /** Like {@link #streamSegments}, but omits a description that has not been encoded. No manifest names such a one. */
+    public synchronized Stream<Segment> streamExistingSegments() {
+        return Stream.of(storedDescription, base, changes).filter(Objects::nonNull);
+    }
+
     /** Returns the description, the base, and any changes. */
     public Stream<Segment> streamSegments() {
         return Stream.concat(Stream.of(getStoredDescription(), base), Stream.ofNullable(changes));

@@ -113,7 +113,7 @@ public record SiteState(
     Stream<Segment> streamSegments() {
         return Stream.concat(
                 streamTableSegments(),
-                aggregates.getAllRevisions().stream().flatMap(AggregateRevision::streamSegments));
+                aggregates.getAllRevisions().stream().flatMap(AggregateRevision::streamExistingSegments));
     }
 
     Map<Long, Segment> getSegmentsById() {

@@ -261,7 +261,8 @@ public final class SiteStore {
             return false;
         }
         LOG.warn("Dropping retained data that has failed its checksum: site_id={}", siteId);
-        state.aggregates().removeRevisions(revision -> revision.streamSegments().anyMatch(Segment::isCorrupt));
+        state.aggregates()
+                .removeRevisions(revision -> revision.streamExistingSegments().anyMatch(Segment::isCorrupt));
         update(current -> current.updateTables(
                 (_, replica) -> replica.getLog().chunks().stream().anyMatch(Segment::isCorrupt)
                         ? TableReplica.EMPTY
