@@ -252,9 +252,25 @@ final class QueryExecution {
                 chunks -> services.runner.runResidual(
                         residual,
                         window.request.version(),
-                        Stream.concat(chunks.stream(), stepRows.stream()).toList(),
+                        Stream.concat(
+                                        IntStream.range(0, inputs.size())
+                                                .mapToObj(index -> mergeChunks(inputs.get(index), chunks.get(index))),
+                                        stepRows.stream())
+                                .toList(),
                         references,
                         task.result));
+    }
+
+    private List<byte[]> mergeChunks(List<PartialResultData> input, List<byte[]> chunks) {
+        return input.isEmpty()
+                ? chunks
+                : services.runner.mergeChunks(
+                        window.fragments
+                                .getFragment(input.getFirst().partialResult().fragmentIndex())
+                                .slice()
+                                .definition(),
+                        input.size(),
+                        chunks);
     }
 
     /** Steps in Java always run, so their inputs may be in a form that only they can read. */

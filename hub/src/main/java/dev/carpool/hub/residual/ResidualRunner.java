@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.SqlText;
+import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.RowPlan;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.SqlType;
@@ -139,6 +140,11 @@ public final class ResidualRunner {
                         references,
                         query,
                         (connection, sql) -> ChunkIo.exportTexts(connection, sql, request.columnCount(), consumer))));
+    }
+
+    /** Returns an input's chunks with fewer rows, if several of its partial results have the same keys. */
+    public List<byte[]> mergeChunks(AggregateDefinition definition, int partialResultCount, List<byte[]> chunks) {
+        return new PartialResultMerger(aggregator).mergeChunks(definition, partialResultCount, chunks);
     }
 
     /** Runs one partition of a step, like {@link #runResidual}. Its encoded rows have the size limit of a result. */
