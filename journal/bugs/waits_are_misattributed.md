@@ -12,7 +12,8 @@ the query's `transfer_ms` is the largest growth at any site. The rest is `execut
 
 Background copies of columns do not count, since they last for minutes. Another query's request at the same site counts while the read waits, so a cold burst can still overstate the figure.
 
-**What failed on the way:** Nothing.
+**What failed on the way:** Reading a running query's waits, as the log of unfinished queries does, fixed the time so far as execution. A wait of 12 s for a paused site was recorded so. A read now changes nothing.
+On a real cluster, a site that was paused for 2 s gave a `transfer_ms` of 1,904 and an `execution_ms` of 84.
 
 **Cost:** One map look-up and one clock reading for each site of a read, and one number in each partial result between hubs.
 

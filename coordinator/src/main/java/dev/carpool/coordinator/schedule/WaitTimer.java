@@ -24,9 +24,8 @@ public final class WaitTimer {
         RETRY
     }
 
-    /** Returns the waits until now. */
+    /** Returns the waits until now. A later call may count the current phase as a wait for sites. */
     public synchronized Waits getWaits() {
-        startPhase(phase);
         return new Waits(
                 getMillis(Phase.QUEUE),
                 getMillis(Phase.PLANNING),
@@ -73,6 +72,10 @@ public final class WaitTimer {
     }
 
     private int getMillis(Phase measured) {
-        return Math.clamp(TimeUnit.NANOSECONDS.toMillis(nanosByPhase.getOrDefault(measured, 0L)), 0, Integer.MAX_VALUE);
+        long currentNanos = measured == phase ? System.nanoTime() - phaseStartNanos : 0;
+        return Math.clamp(
+                TimeUnit.NANOSECONDS.toMillis(nanosByPhase.getOrDefault(measured, 0L) + currentNanos),
+                0,
+                Integer.MAX_VALUE);
     }
 }

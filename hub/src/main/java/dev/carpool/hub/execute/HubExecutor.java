@@ -164,8 +164,13 @@ public final class HubExecutor implements AutoCloseable {
         results.close();
     }
 
+    Optional<String> describeStalledWindows() {
+        return StalledWindows.describeWindows(
+                windows.getWindows(), windows.readClock().nanos());
+    }
+
     private void logStalledWindows(Resources resources) {
-        StalledWindows.describeWindows(windows.getWindows(), resources.nanoClock.getAsLong())
+        describeStalledWindows()
                 .ifPresent(description -> LOG.info(
                         "Windows are unfinished: idle_worker_count={}, reserved_mib={}, capacity_mib={}, busy_sites={}, oldest={}",
                         resources.workers.getIdleCount(),

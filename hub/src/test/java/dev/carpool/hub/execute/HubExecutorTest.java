@@ -153,6 +153,25 @@ class HubExecutorTest {
     }
 
     @Test
+    void describesTheHubAndTheSitesForWhichAnOldWindowWaits() throws InterruptedException {
+        TestingHub merging = hubs.get("hub-1");
+        TestingHub reading = hubs.get("hub-2");
+        reading.readGate = new CompletableFuture<>();
+        openWindow(1, IntRanges.of(3));
+        var _ = startQuery(1, SUM_SQL, null);
+        assertThat(reading.executor.describeStalledWindows()).isEmpty();
+
+        reading.clockOffsetNanos = StalledWindows.INTERVAL.toNanos();
+        merging.clockOffsetNanos = StalledWindows.INTERVAL.toNanos();
+
+        assertThat(reading.executor.describeStalledWindows().orElseThrow())
+                .contains("window_id=1", "hub=hub-2, sites=" + IntRanges.of(3));
+        while (!merging.executor.describeStalledWindows().orElse("").contains("step=INPUTS, awaited_hubs=[hub-2]")) {
+            Thread.sleep(1);
+        }
+    }
+
+    @Test
     void keepsAPartialResultThatArrivesBeforeItsTasks() throws InterruptedException {
         List<String> methodNames = recordPeerCalls("hub-1");
         call("hub-2", HubMethods.RUN_TASKS, createTasks("hub-2", 1, Map.of(), List.of()));

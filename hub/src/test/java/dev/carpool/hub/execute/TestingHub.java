@@ -77,7 +77,7 @@ final class TestingHub implements AggregateStore, ReferenceStore, SiteGateway, A
     private final Database database = Database.openInMemory();
     volatile boolean isShortOfCpu;
 
-    private final HubExecutor executor;
+    final HubExecutor executor;
     private final RpcServer server;
 
     TestingHub(NodeConfig config, HubCaller peers) {
