@@ -68,9 +68,6 @@ public final class AggregateSelector {
     /** Queued reads of this cost keep a worker busy for tens of milliseconds, so other work yields to them. */
     private static final int BUSY_ROWS_PER_WORKER = 10_000_000;
 
-    /** A queued read has no measured cost, and indexes make most far cheaper than their rows. See journal/idle-time.md. */
-    private static final double QUEUED_READ_WEIGHT = 0.3;
-
     private static final int MAX_UNPROCESSED_READS = 20_000;
     private static final int MAX_REQUEST_COUNT = 256;
     private static final int MAX_QUEUED_SEED_COUNT = 6;
@@ -168,7 +165,13 @@ public final class AggregateSelector {
             boolean hasBuilt = true;
             while (hasBuilt) {
                 hasBuilt = buildNext(
-                        key, inputs, demand, limits.expectedRepeatCount(), Integer.MAX_VALUE, workerCount, isStopped);
+                        key,
+                        inputs,
+                        demand,
+                        CostModel.forIdleWorkers(limits.expectedRepeatCount()),
+                        Integer.MAX_VALUE,
+                        workerCount,
+                        isStopped);
                 if (isStopped.getAsBoolean()) {
                     unexaminedInputs.put(key, inputs);
                     return;
@@ -320,7 +323,7 @@ public final class AggregateSelector {
                 key,
                 Objects.requireNonNull(inputs.get(key)),
                 demand,
-                QUEUED_READ_WEIGHT,
+                CostModel.QUEUED_READS,
                 MAX_QUEUED_SEED_COUNT,
                 builder.workers().getWorkerCount(),
                 () -> isClosed));
@@ -359,12 +362,12 @@ public final class AggregateSelector {
             ShardTable key,
             Inputs seen,
             Demand demand,
-            double repeatCount,
+            CostModel costs,
             int maxSeedCount,
             int workerCount,
             BooleanSupplier isStopped) {
         Inputs inputs = seen.moveTo(aggregates.getLatestVersion(seen.version()));
-        Choice choice = chooseAggregate(key, inputs, demand, repeatCount, maxSeedCount, isStopped)
+        Choice choice = chooseAggregate(key, inputs, demand, costs, maxSeedCount, isStopped)
                 .orElse(null);
         if (choice == null) {
             return false;
@@ -397,7 +400,7 @@ public final class AggregateSelector {
                 "Built an aggregate: table={}, isNew={}, repeatCount={}, millis={}, dateCount={}, periodLength={}, siteCount={}, estimatedRatio={}, ratio={}, byteCount={}, keys={}, measureCount={}",
                 key.table(),
                 proposal.existing() == null,
-                repeatCount,
+                costs.repeatCount(),
                 (System.nanoTime() - startNanos) / 1_000_000,
                 triedDates.getSize(),
                 proposal.candidate().periodLength(),
@@ -416,7 +419,7 @@ public final class AggregateSelector {
             ShardTable key,
             Inputs inputs,
             Demand demand,
-            double repeatCount,
+            CostModel costs,
             int maxSeedCount,
             BooleanSupplier isStopped) {
         List<Shape> shapes = demand.listShapes();
@@ -429,8 +432,7 @@ public final class AggregateSelector {
                 if (awaitsColumns(key, inputs, demand, seed)) {
                     continue;
                 }
-                Optional<Choice> choice =
-                        callOnWorker(() -> chooseForSeed(key, inputs, demand, shapes, seed, repeatCount));
+                Optional<Choice> choice = callOnWorker(() -> chooseForSeed(key, inputs, demand, shapes, seed, costs));
                 if (choice.isPresent()) {
                     return choice;
                 }
@@ -443,7 +445,7 @@ public final class AggregateSelector {
     }
 
     private Optional<Choice> chooseForSeed(
-            ShardTable key, Inputs inputs, Demand demand, List<Shape> shapes, Shape seed, double repeatCount) {
+            ShardTable key, Inputs inputs, Demand demand, List<Shape> shapes, Shape seed, CostModel costs) {
         ScanSource.StoredRows table = inputs.table();
         Set<String> columnNames = CandidateSearch.getColumnNames(seed);
         IntRanges week = demand.findCostliestWeek(seed);
@@ -454,7 +456,7 @@ public final class AggregateSelector {
                 (double) seedDates.stream().mapToLong(shard::countRows).max().orElse(0)
                         * (table.date() == null ? 1 : MIN_SEED_DATE_COUNT);
         if (seedDates.isEmpty()
-                || repeatCount * demand.getCost(seed) < minCost
+                || costs.repeatCount() * demand.getCost(seed) < minCost
                 || !columnNames.stream()
                         .allMatch(name -> table.context().catalog().isCurrent(key.table(), name))) {
             return Optional.empty();
@@ -472,7 +474,7 @@ public final class AggregateSelector {
                 shapes,
                 estimator,
                 aggregates.getAggregates(key.table()),
-                repeatCount,
+                costs,
                 (double) builder.maxAggregationBytes() / BUILD_BYTES_PER_ROW,
                 seedDates,
                 aggregates.getRecentVersion());

@@ -3,6 +3,7 @@ package dev.carpool.engine.selection;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Measure;
+import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expressions;
 import dev.carpool.engine.aggregate.GroupEstimator;
@@ -34,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 final class CandidateSearch {
     /** A build reads an input row like a read does, and pays this for each of its keys' columns and of its measures. */
     private static final double BUILD_COST_PER_INPUT_VALUE = 0.6;
+
+    /** An expression of one column is evaluated once for each value, but one of several takes this for each of its operations. */
+    private static final double BUILD_COST_PER_OPERATION = 0.6;
 
     /** Packing and storing a row, and the cache misses of the input rows in a larger hash table. */
     private static final double BUILD_COST_PER_OUTPUT_ROW = 200;
@@ -69,13 +73,16 @@ final class CandidateSearch {
     /** A dimension or a sum is common once this many shapes have it. */
     private static final int MIN_COMMON_SHAPE_COUNT = 3;
 
+    /** An element with more operations would slow every build and correction, so only its own savings add it. */
+    private static final int MAX_COMMON_OPERATION_COUNT = 2;
+
     private final ScanSource.StoredRows table;
     private final ShardRows shard;
     private final Demand demand;
     private final List<Shape> shapes;
     private final GroupEstimator estimator;
     private final List<MaterializedAggregate> aggregates;
-    private final double repeatCount;
+    private final CostModel costs;
     private final double maxPeriodRows;
     private final IntRanges seedDates;
     private final double rowsPerDate;
@@ -108,7 +115,7 @@ final class CandidateSearch {
             List<Shape> shapes,
             GroupEstimator estimator,
             List<MaterializedAggregate> aggregates,
-            double repeatCount,
+            CostModel costs,
             double maxPeriodRows,
             IntRanges seedDates,
             long recentVersion) {
@@ -118,7 +125,7 @@ final class CandidateSearch {
         this.shapes = shapes;
         this.estimator = estimator;
         this.aggregates = aggregates;
-        this.repeatCount = repeatCount;
+        this.costs = costs;
         this.maxPeriodRows = maxPeriodRows;
         this.seedDates = seedDates;
         this.recentVersion = recentVersion;
@@ -232,6 +239,7 @@ final class CandidateSearch {
                                 .map(sum -> new Shape(Set.of(), Set.of(sum))),
                         listCommonElements(shape -> shape.dimensions().stream())
                                 .map(dimension -> new Shape(Set.of(dimension), Set.of())))
+                .filter(addition -> countRowOperations(addition) <= MAX_COMMON_OPERATION_COUNT)
                 .toList();
         List<MaterializedAggregate> ancestors = listAncestors(candidate);
         boolean readsTable = !hasDates(ancestors.stream(), proposal.dates());
@@ -349,6 +357,8 @@ final class CandidateSearch {
                         savingsByPeriod.merge(Periods.getPeriod(date, length), savings, Double::sum));
         IntRanges available = shard.getReadableDates(getColumnNames(candidate.shape()))
                 .subtract(existing == null ? IntRanges.EMPTY : existing.getDates());
+        Set<IntRanges> readPeriods = Set.copyOf(savingsByPeriod.keySet());
+        addSpreadSavings(savingsByPeriod, length);
         List<MaterializedAggregate> ancestors = listAncestors(candidate);
         long keyColumnCount = candidate.shape().dimensions().stream()
                 .flatMap(Expressions::streamColumns)
@@ -357,9 +367,11 @@ final class CandidateSearch {
         double inputRowCost = 1
                 + BUILD_COST_PER_INPUT_VALUE
                         * (double)
-                                (keyColumnCount + candidate.shape().measures().size());
+                                (keyColumnCount + candidate.shape().measures().size())
+                + BUILD_COST_PER_OPERATION * countRowOperations(candidate.shape());
         double recountCost =
                 (candidate.shape().countsDistinct() && isCorrected(candidate.shape())) ? RECOUNT_COST_PER_ROW : 0;
+        double outputRowCost = BUILD_COST_PER_OUTPUT_ROW + costs.byteCost() * MaterializedAggregates.estimateRowBytes(candidate.shape());
         IntRanges dates = IntRanges.EMPTY;
         double totalSavings = 0;
         double totalGain = 0;
@@ -374,13 +386,13 @@ final class CandidateSearch {
                     .orElse(1);
             double rowCount =
                     (double) period.stream().mapToLong(shard::countRows).sum();
-            double savings = repeatCount * entry.getValue();
+            double savings = costs.repeatCount() * entry.getValue();
             double gain = savings
                     - BUILD_COST_PER_PERIOD
                     - rowCount
                             * (recountCost
-                                    + inputRatio * inputRowCost
-                                    + candidate.rowsPerSourceRow() * BUILD_COST_PER_OUTPUT_ROW);
+                                    + inputRatio * inputRowCost * costs.scanWeight()
+                                    + candidate.rowsPerSourceRow() * outputRowCost);
             if (rowCount > 0) {
                 bestSavings = gain > bestGain ? savings : bestSavings;
                 bestGain = Math.max(bestGain, gain);
@@ -391,6 +403,10 @@ final class CandidateSearch {
                 }
             }
         }
+        // A build lowers the demand on its dates, even if it fails. Without such a date, the search would repeat it.
+        if (readPeriods.stream().noneMatch(dates::intersects)) {
+            dates = IntRanges.EMPTY;
+        }
         return new Proposal(
                 candidate,
                 existing,
@@ -398,6 +414,31 @@ final class CandidateSearch {
                 dates.isEmpty() ? bestSavings : totalSavings,
                 (dates.isEmpty() ? bestGain : totalGain)
                         - (existing == null ? getMaintenanceCost(candidate.shape()) : 0));
+    }
+
+    private void addSpreadSavings(Map<IntRanges, Double> savingsByPeriod, int periodLength) {
+        double savings = costs.spreadShare()
+                * savingsByPeriod.values().stream().mapToDouble(Double::doubleValue).sum();
+        if (savings > 0) {
+            List<IntRanges> periods = Periods.listPeriods(shard.getDates(), periodLength);
+            periods.forEach(period -> savingsByPeriod.merge(period, savings / periods.size(), Double::sum));
+        }
+    }
+
+    /** Counts the operations of a shape that read several columns, and so run for each row. */
+    private static int countRowOperations(Shape shape) {
+        return shape.streamExpressions()
+                .mapToInt(CandidateSearch::countRowOperations)
+                .sum();
+    }
+
+    private static int countRowOperations(Expression expression) {
+        return Expressions.streamColumns(expression).distinct().count() <= 1
+                ? 0
+                : 1
+                        + expression.getChildren().stream()
+                                .mapToInt(CandidateSearch::countRowOperations)
+                                .sum();
     }
 
     static Set<String> getColumnNames(Shape shape) {

@@ -111,11 +111,9 @@ public final class MaterializedAggregates {
 
     /** Makes room for a proposal by dropping the aggregates that save less for each byte. Returns false if that is not enough. */
     synchronized boolean reserveSpace(CandidateSearch.Proposal proposal, double sourceRowCount) {
-        Shape shape = proposal.candidate().shape();
         double byteCount = sourceRowCount
                 * proposal.candidate().rowsPerSourceRow()
-                * BYTES_PER_COLUMN
-                * (2 + shape.dimensions().size() + 1.5 * shape.measures().size());
+                * estimateRowBytes(proposal.candidate().shape());
         List<MaterializedAggregate> kept = new ArrayList<>(listByValue());
         while ((double) sumBytes(kept) + byteCount > (double) maxBytes || kept.size() >= MAX_AGGREGATE_COUNT) {
             if (kept.isEmpty()
@@ -211,6 +209,10 @@ public final class MaterializedAggregates {
 
     private Stream<MaterializedAggregate> streamAggregates() {
         return aggregatesByTable.values().stream().flatMap(List::stream);
+    }
+
+    static double estimateRowBytes(Shape shape) {
+        return BYTES_PER_COLUMN * (2 + shape.dimensions().size() + 1.5 * shape.measures().size());
     }
 
     private static double getSavingsPerByte(MaterializedAggregate aggregate) {

@@ -20,7 +20,7 @@ public final class ObservedRead {
     /** A measurement beyond these bounds is due to compilation, decoding, the output or a cancellation. */
     private static final double MIN_ROW_COST = 0.05;
 
-    private static final double MAX_ROW_COST = 4;
+    private static final double MAX_ROW_COST = 12;
 
     /** The CPU time of a smaller read is mostly its fixed cost. */
     private static final long MIN_MEASURED_ROWS = 300_000;

@@ -3,6 +3,7 @@ package dev.carpool.engine.compute;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import java.util.function.IntFunction;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.AggregateRows;
@@ -234,6 +235,24 @@ class MaterializedAggregateTest {
         double scannedCount = reads.countScannedRows("segment");
 
         assertMatchesSql(read, replicas.getVersion());
+
+        assertThat(reads.countScannedRows("segment")).isEqualTo(scannedCount);
+    }
+
+    @Test
+    void smallAggregateGetsTheDatesThatNoReadHasAskedFor() {
+        replaceEvaluator(256 << 20, TaskSizes.DEFAULT, NEVER);
+        Read read = createRead("SELECT day, channel, sum(amount) FROM sales GROUP BY 1, 2", ALL_SITES);
+        IntFunction<Read> readWeek = week -> new Read(
+                read.sql(),
+                read.fragment(),
+                ALL_SITES,
+                Periods.getPeriod(TestingSites.FIRST_DATE + 7 * week, Periods.WEEK));
+        assertMatchesSql(readWeek.apply(1), replicas.getVersion());
+        reads.evaluator.materialization.selector.buildForHistory(() -> false);
+        double scannedCount = reads.countScannedRows("segment");
+
+        assertMatchesSql(readWeek.apply(6), replicas.getVersion());
 
         assertThat(reads.countScannedRows("segment")).isEqualTo(scannedCount);
     }
