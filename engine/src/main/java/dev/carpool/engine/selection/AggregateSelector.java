@@ -121,7 +121,7 @@ public final class AggregateSelector {
         this.aggregates = aggregates;
         this.builder = builder;
         this.limits = limits;
-        results = new ResultMaintainer(builder.workers());
+        results = new ResultMaintainer(aggregates, builder.workers());
     }
 
     /** Records a read that waits until {@link #finishWaiting}. */
@@ -394,7 +394,8 @@ public final class AggregateSelector {
         } catch (UnsupportedAggregationException | CarpoolException e) {
             LOG.debug("An aggregate cannot be built: {}", e.getMessage());
         } finally {
-            demand.applyCandidate(proposal.candidate(), triedDates);
+            demand.applyCandidate(
+                    proposal.candidate(), triedDates, proposal.dates().subtract(triedDates));
         }
         LOG.debug(
                 "Built an aggregate: table={}, isNew={}, repeatCount={}, millis={}, dateCount={}, periodLength={}, siteCount={}, estimatedRatio={}, ratio={}, byteCount={}, keys={}, measureCount={}",

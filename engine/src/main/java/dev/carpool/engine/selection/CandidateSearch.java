@@ -159,17 +159,18 @@ final class CandidateSearch {
                 .map(aggregate -> evaluateCandidate(Demand.Candidate.of(aggregate), aggregate));
         // A further aggregate has its own maintenance, so it must be clearly better than an extension.
         return Stream.concat(extensions, widened)
-                .filter(proposal -> !proposal.dates().isEmpty() && proposal.gain() > 0)
+                .filter(proposal -> !proposal.dates().isEmpty() && proposal.gain() > 0 && !isDuplicate(proposal))
                 .max(Comparator.comparingDouble(proposal -> proposal.gain() * (proposal.existing() == null ? 1 : 1.5)))
                 .map(proposal -> proposal.existing() == null ? addCommonElements(proposal) : proposal)
-                .filter(proposal -> proposal.existing() != null
-                        || aggregates.stream()
-                                .noneMatch(other -> hasSameGrain(
-                                                other,
-                                                proposal.candidate().hasSiteKey(),
-                                                proposal.candidate().periodLength())
-                                        && other.getShape()
-                                                .equals(proposal.candidate().shape())));
+                .filter(proposal -> !isDuplicate(proposal));
+    }
+
+    private boolean isDuplicate(Proposal proposal) {
+        Demand.Candidate candidate = proposal.candidate();
+        return proposal.existing() == null
+                && aggregates.stream()
+                        .anyMatch(other -> hasSameGrain(other, candidate.hasSiteKey(), candidate.periodLength())
+                                && other.getShape().equals(candidate.shape()));
     }
 
     /** Returns a candidate with only its two dimensions that have the most values. */
@@ -358,7 +359,7 @@ final class CandidateSearch {
         IntRanges available = shard.getReadableDates(getColumnNames(candidate.shape()))
                 .subtract(existing == null ? IntRanges.EMPTY : existing.getDates());
         Set<IntRanges> readPeriods = Set.copyOf(savingsByPeriod.keySet());
-        addSpreadSavings(savingsByPeriod, length);
+        double spreadSavings = addSpreadSavings(savingsByPeriod, length);
         List<MaterializedAggregate> ancestors = listAncestors(candidate);
         long keyColumnCount = candidate.shape().dimensions().stream()
                 .flatMap(Expressions::streamColumns)
@@ -371,7 +372,8 @@ final class CandidateSearch {
                 + BUILD_COST_PER_OPERATION * countRowOperations(candidate.shape());
         double recountCost =
                 (candidate.shape().countsDistinct() && isCorrected(candidate.shape())) ? RECOUNT_COST_PER_ROW : 0;
-        double outputRowCost = BUILD_COST_PER_OUTPUT_ROW + costs.byteCost() * MaterializedAggregates.estimateRowBytes(candidate.shape());
+        double outputRowCost = BUILD_COST_PER_OUTPUT_ROW
+                + costs.byteCost() * MaterializedAggregates.estimateRowBytes(candidate.shape());
         IntRanges dates = IntRanges.EMPTY;
         double totalSavings = 0;
         double totalGain = 0;
@@ -401,6 +403,9 @@ final class CandidateSearch {
                     totalSavings += savings;
                     totalGain += gain;
                 }
+            } else if (existing != null && existing.getDates().intersects(entry.getKey())) {
+                // A new aggregate would claim the spread savings of these dates, which this one yields for nothing.
+                totalGain += costs.repeatCount() * spreadSavings;
             }
         }
         // A build lowers the demand on its dates, even if it fails. Without such a date, the search would repeat it.
@@ -416,13 +421,16 @@ final class CandidateSearch {
                         - (existing == null ? getMaintenanceCost(candidate.shape()) : 0));
     }
 
-    private void addSpreadSavings(Map<IntRanges, Double> savingsByPeriod, int periodLength) {
+    /** Adds equal savings to each period with rows, and returns those of one. */
+    private double addSpreadSavings(Map<IntRanges, Double> savingsByPeriod, int periodLength) {
         double savings = costs.spreadShare()
-                * savingsByPeriod.values().stream().mapToDouble(Double::doubleValue).sum();
-        if (savings > 0) {
-            List<IntRanges> periods = Periods.listPeriods(shard.getDates(), periodLength);
-            periods.forEach(period -> savingsByPeriod.merge(period, savings / periods.size(), Double::sum));
-        }
+                * savingsByPeriod.values().stream()
+                        .mapToDouble(Double::doubleValue)
+                        .sum();
+        List<IntRanges> periods = savings > 0 ? Periods.listPeriods(shard.getDates(), periodLength) : List.of();
+        double periodSavings = savings / Math.max(1, periods.size());
+        periods.forEach(period -> savingsByPeriod.merge(period, periodSavings, Double::sum));
+        return periodSavings;
     }
 
     /** Counts the operations of a shape that read several columns, and so run for each row. */

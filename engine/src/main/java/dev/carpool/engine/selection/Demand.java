@@ -180,9 +180,13 @@ final class Demand {
                 .anyMatch(entry -> isImproved(entry.getKey(), entry.getValue(), candidate));
     }
 
-    /** Lowers the costs of some dates, so that the same reads never pay for a second aggregate. */
-    void applyCandidate(Candidate candidate, IntRanges dates) {
-        IntRanges firstDates = IntRanges.from(dates.stream().map(Periods::getSharedStart));
+    /**
+     * Lowers the costs of some dates, so that the same reads never pay for a second aggregate. Those that share their costs
+     * with postponedDates keep them, so that a stopped build resumes.
+     */
+    void applyCandidate(Candidate candidate, IntRanges dates, IntRanges postponedDates) {
+        IntRanges firstDates = IntRanges.from(dates.stream().map(Periods::getSharedStart))
+                .subtract(IntRanges.from(postponedDates.stream().map(Periods::getSharedStart)));
         forEachImprovedCell(candidate, (cell, cost) -> {
             if (firstDates.contains(cell.firstDate())) {
                 cost.current = cost.unreduced * candidate.rowsPerSourceRow();

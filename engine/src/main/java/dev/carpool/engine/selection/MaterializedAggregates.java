@@ -96,6 +96,11 @@ public final class MaterializedAggregates {
         return results.getIfPresent(key);
     }
 
+    /** It does not count as an access. */
+    Stream<MaterializedAggregate> streamResults() {
+        return results.asMap().values().stream();
+    }
+
     public void putResult(ResultKey key, MaterializedAggregate result) {
         results.put(key, result);
     }
@@ -212,7 +217,8 @@ public final class MaterializedAggregates {
     }
 
     static double estimateRowBytes(Shape shape) {
-        return BYTES_PER_COLUMN * (2 + shape.dimensions().size() + 1.5 * shape.measures().size());
+        return BYTES_PER_COLUMN
+                * (2 + shape.dimensions().size() + 1.5 * shape.measures().size());
     }
 
     private static double getSavingsPerByte(MaterializedAggregate aggregate) {

@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,11 +30,12 @@ public final class ResultMaintainer {
     /** Most results never recur, and a move has a fixed cost, so one that has not yet recurred moves in only some passes. */
     private static final int NEW_RESULT_PASS_INTERVAL = 4;
 
+    private final MaterializedAggregates aggregates;
     private final WorkerPool workers;
     private final AtomicLong passCount = new AtomicLong();
     private final AtomicBoolean isRunning = new AtomicBoolean();
 
-    /** The keys are weak, so an evicted result leaves the heap. */
+    /** The keys are weak and never iterated, so an evicted result leaves the heap. */
     private final Cache<MaterializedAggregate, Use> uses = Caffeine.newBuilder()
             .weakKeys()
             .maximumSize(MAX_RESULT_COUNT)
@@ -44,7 +46,8 @@ public final class ResultMaintainer {
     /** {@code readCost} is the cost of the result's fragment without it, in scanned rows. */
     private record Use(long readCost, boolean hasRecurred) {}
 
-    public ResultMaintainer(WorkerPool workers) {
+    ResultMaintainer(MaterializedAggregates aggregates, WorkerPool workers) {
+        this.aggregates = aggregates;
         this.workers = workers;
     }
 
@@ -79,7 +82,9 @@ public final class ResultMaintainer {
     void moveResults(Function<String, Inputs> getInputs, BooleanSupplier isStopped) {
         long startNanos = System.nanoTime();
         boolean movesAll = passCount.getAndIncrement() % NEW_RESULT_PASS_INTERVAL == 0;
-        List<Map.Entry<MaterializedAggregate, Use>> entries = uses.asMap().entrySet().stream()
+        List<Map.Entry<MaterializedAggregate, Use>> entries = aggregates
+                .streamResults()
+                .flatMap(result -> Stream.ofNullable(uses.getIfPresent(result)).map(use -> Map.entry(result, use)))
                 .filter(entry -> movesAll || entry.getValue().hasRecurred())
                 .sorted(Comparator.comparingLong(entry -> -entry.getValue().readCost()))
                 .toList();
