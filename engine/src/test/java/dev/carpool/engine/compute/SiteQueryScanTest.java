@@ -68,6 +68,7 @@ class SiteQueryScanTest {
     /** The engine cannot finish these. */
     private static final List<String> SQL_TEMPLATES = List.of(
             "SELECT receipt, ratio FROM sales a WHERE a.? ORDER BY ratio DESC, 1 LIMIT 1",
+            "SELECT channel, ratio FROM sales a WHERE a.? ORDER BY channel LIMIT 2",
             "SELECT a.line, b.day, count(*) FROM (SELECT * FROM sales a WHERE a.?) a FULL JOIN (SELECT * FROM sales b WHERE b.?) b ON %s GROUP BY 1, 2",
             "SELECT total, count(*) FROM (SELECT sum(DISTINCT amount) AS total FROM sales a WHERE a.? GROUP BY site_id, receipt) b GROUP BY 1",
             "SELECT count(*) FROM sales a WHERE a.? AND amount < (SELECT max(amount) FROM sales b WHERE %s AND b.line < a.line AND b.?)",
@@ -133,6 +134,13 @@ class SiteQueryScanTest {
         reads.assertMatchesSql(new Read(sql, reads.compileFragment(sql), IntRanges.of(1), IntRanges.ALL), snapshot);
         assertThat(reads.countSqlScans()).isOne();
         assertThat(reads.countScannedRows("segment")).isPositive();
+    }
+
+    @Test
+    void limitThatIsOrderedByFloatsHasNoPlan() {
+        Source source = reads.compileFragment("SELECT receipt FROM sales ORDER BY ratio LIMIT 3")
+                .source();
+        assertThat(((Source.Derived) source).structure().query()).isNull();
     }
 
     @Test

@@ -4,6 +4,7 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.aggregate.Fragment;
 import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expression.Lookup;
@@ -211,6 +212,10 @@ public final class Decomposer {
             // A total order makes the rows a function of the snapshot, which deltas and retries rely on.
             List<Expression> values = findSiteValues(block);
             values.forEach(value -> keys.add(new SortKey(value, false, false)));
+            values.stream()
+                    .filter(value -> value.type().hasDistinctEqualValues())
+                    .forEach(value ->
+                            keys.add(new SortKey(SourceBinding.castWithoutFailure(value, SqlType.TEXT), false, false)));
             keys.removeIf(key -> Predicates.usesOnly(key.value(), List.of()));
             Relation limited =
                     new Sort(block.getFilteredBase(), keys.stream().distinct().toList(), rowLimit, 0);

@@ -230,9 +230,19 @@ final class RowPlanFinder {
         return new Translation(joined.plan(), joined.columns(), values);
     }
 
+    /** The engine reads a later key only for ties, so only the first decides whether a site's own DuckDB tables are faster. */
+    private static boolean isSortable(SqlType type) {
+        return type.isExactNumber()
+                || type.isTimestamp()
+                || List.of(SqlType.DATE, SqlType.BOOLEAN, SqlType.TEXT).contains(type);
+    }
+
     private @Nullable Translation translateLimit(Sort sort) {
         Translation input = translateBlock(SelectBlock.of(sort.input()));
         if (input == null
+                || !sort.keys().stream()
+                        .limit(1)
+                        .allMatch(key -> isSortable(key.value().type()))
                 || !input.values()
                         .keySet()
                         .containsAll(Relations.getColumns(
