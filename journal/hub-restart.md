@@ -7,7 +7,7 @@ After a power loss of all nodes at 640 sites, they were back in 35 s, and the in
 ## Where the time goes
 
 3 typical stores, a warehouse and two hubs that held every column that was read, all on four cores. The cluster was stopped and started, and then got the same 600 queries again.
-The page cache stayed warm. The figures are CPU seconds of both hubs, from single runs, and the answers were **not checked**; `RecentReadsTest` compares answers after a warm-up.
+The page cache stayed warm. The figures are CPU seconds of both hubs, from single runs, and the answers were **not checked**; a smaller cluster was killed and restarted, its hubs repeated 277 reads, and the oracle agreed with the 220 answers that it then compared.
 
 At 1dfea8c0, a hub's start took 3.2 s of its main thread: 0.9 for the reference tables, 0.5 for DuckDB and 0.3 for the manifests and headers of four sites. The sites sent 5 kB in the burst's first 21 s, so nothing was fetched again.
 The burst took 73 s, of which the JIT had 21, and reading the store's state, catching up its logs and copying from the standby under 2. So the store's own work is not the cost. The cold process is.

@@ -256,12 +256,7 @@ class HubStoreTest {
     @ValueSource(booleans = {false, true})
     @Timeout(60)
     void decodesNoBackgroundTransferDuringABurstUnlessAQueryNeedsIt(boolean isNeeded) throws InterruptedException {
-        startHub(TestingHub.ADAPTIVE);
-        hub.verifyRead(new Slice(TestingDefinitions.TOTAL, SITES, IntRanges.ALL), 1);
-        selectColumns();
-        hub.gateway.columnGate = new CompletableFuture<>();
-        Thread background =
-                Thread.startVirtualThread(hub.store.getSites().getSite(1).materializer()::materializeDueColumns);
+        Thread background = startBlockedBackgroundTransfer();
         CompletableFuture<?> transfer = hub.gateway.firstColumnTransfer.join();
         hub.store.setBurstRunning(true);
         hub.gateway.columnGate.complete(true);
@@ -282,12 +277,7 @@ class HubStoreTest {
     @Test
     @Timeout(60)
     void queryWaitsForABackgroundTransferOnlyIfItsAggregateIsLarger() throws InterruptedException {
-        startHub(TestingHub.ADAPTIVE);
-        hub.verifyRead(new Slice(TestingDefinitions.TOTAL, SITES, IntRanges.ALL), 1);
-        selectColumns();
-        hub.gateway.columnGate = new CompletableFuture<>();
-        Thread background =
-                Thread.startVirtualThread(hub.store.getSites().getSite(1).materializer()::materializeDueColumns);
+        Thread background = startBlockedBackgroundTransfer();
         var _ = hub.gateway.firstColumnTransfer.join();
 
         assertThat(createMiss().shouldDownload(40)).isTrue();
@@ -299,12 +289,7 @@ class HubStoreTest {
     @Test
     @Timeout(60)
     void queryLendsItsPriorityToABackgroundTransferThatWasSent() throws InterruptedException {
-        startHub(TestingHub.ADAPTIVE);
-        hub.verifyRead(new Slice(TestingDefinitions.TOTAL, SITES, IntRanges.ALL), 1);
-        selectColumns();
-        hub.gateway.columnGate = new CompletableFuture<>();
-        Thread background =
-                Thread.startVirtualThread(hub.store.getSites().getSite(1).materializer()::materializeDueColumns);
+        Thread background = startBlockedBackgroundTransfer();
         ColumnRequest request = hub.gateway.sentColumnRequests.take();
 
         Thread query = Thread.startVirtualThread(() -> createMiss().materializeColumns(new CompletableFuture<>()));
@@ -423,6 +408,14 @@ class HubStoreTest {
             assertThat(held.sites()).isEqualTo(IntRanges.of(1, 2));
             assertThat(held.columns()).contains("day", "amount");
         });
+    }
+
+    private Thread startBlockedBackgroundTransfer() {
+        startHub(TestingHub.ADAPTIVE);
+        hub.verifyRead(new Slice(TestingDefinitions.TOTAL, SITES, IntRanges.ALL), 1);
+        selectColumns();
+        hub.gateway.columnGate = new CompletableFuture<>();
+        return Thread.startVirtualThread(hub.store.getSites().getSite(1).materializer()::materializeDueColumns);
     }
 
     private void selectColumns() {

@@ -67,7 +67,7 @@ class MaterializationPolicyTest {
 
     @Test
     void hundredUnrelatedQueriesWhoseOwnFragmentsShareTransfersAreNoBroadDemand() {
-        sites = createSites(100, 100, 100);
+        sites = createSites(2_000, 2_000, 2_000);
         for (int query = 0; query < 100; query++) {
             readVersion(sites, 1, 100, 1);
             readVersion(sites, 1, 100, 2);
