@@ -53,6 +53,12 @@ public final class AggregateSelector {
     /** A longer burst is a sustained load, which the aggregates would relieve. */
     private static final Duration MAX_HISTORY_DELAY = Duration.ofSeconds(60);
 
+    /** A burst that has lasted this long may go on, and gets the aggregates whose absence has already cost it much. */
+    private static final Duration SUSTAINED_LOAD_DELAY = Duration.ofSeconds(5);
+
+    /** Divides the expected repeat count in such a burst. By default, reads of new fragments must then have cost 4 builds, and recurring ones 1. */
+    private static final int SUSTAINED_LOAD_MARGIN = 12;
+
     /** A hub's workers can be idle this long within a burst, between its windows or while it awaits other nodes. */
     private static final Duration BURST_TIMEOUT = Duration.ofSeconds(4);
 
@@ -150,14 +156,11 @@ public final class AggregateSelector {
 
     /** Builds what the reads so far suggest, unless it is stopped. It blocks. */
     public void buildForHistory(BooleanSupplier isStopped) {
-        int workerCount = Math.ceilDiv(builder.workers().getWorkerCount(), 2);
+        int workerCount = getBuildWorkerCount();
         while (!requests.isEmpty() && !isStopped.getAsBoolean()) {
             buildRequested(requests.remove(), workerCount, isStopped);
         }
-        List<ObservedRead> reads = new ArrayList<>();
-        unprocessedReads.drainTo(reads);
-        histories.values().forEach(Demand::decayCosts);
-        callOnWorker(() -> addReads(reads, histories, unexaminedInputs));
+        updateHistories();
         for (ShardTable key : List.copyOf(unexaminedInputs.keySet())) {
             Inputs inputs = Objects.requireNonNull(unexaminedInputs.remove(key));
             Demand demand = Objects.requireNonNull(histories.get(key));
@@ -178,6 +181,19 @@ public final class AggregateSelector {
                 }
             }
         }
+    }
+
+    /** Builds, for each table, one aggregate without which the reads so far have cost a multiple of its build. It blocks. */
+    public void buildForSustainedLoad() {
+        updateHistories();
+        unexaminedInputs.forEach((key, inputs) -> buildNext(
+                key,
+                inputs,
+                Objects.requireNonNull(histories.get(key)),
+                CostModel.forBurst(limits.expectedRepeatCount() / SUSTAINED_LOAD_MARGIN),
+                MAX_QUEUED_SEED_COUNT,
+                getBuildWorkerCount(),
+                () -> isClosed));
     }
 
     /** Moves the kept results to a version between bursts. It blocks only if selection is not automatic. */
@@ -205,6 +221,17 @@ public final class AggregateSelector {
 
     public void close() {
         isClosed = true;
+    }
+
+    private int getBuildWorkerCount() {
+        return Math.ceilDiv(builder.workers().getWorkerCount(), 2);
+    }
+
+    private void updateHistories() {
+        List<ObservedRead> reads = new ArrayList<>();
+        unprocessedReads.drainTo(reads);
+        histories.values().forEach(Demand::decayCosts);
+        callOnWorker(() -> addReads(reads, histories, unexaminedInputs));
     }
 
     private boolean isBusy() {
@@ -239,6 +266,7 @@ public final class AggregateSelector {
 
     private void selectUntilIdle() {
         long historyNanos = System.nanoTime();
+        long sustainedNanos = historyNanos;
         long examinedCost = 0;
         while (!isClosed
                 && !(queuedReads.isEmpty()
@@ -258,6 +286,11 @@ public final class AggregateSelector {
                 buildForHistory(this::mustYield);
                 historyNanos = System.nanoTime();
                 examinedCost = 0;
+            } else if (elapsed.compareTo(SUSTAINED_LOAD_DELAY) > 0
+                    && System.nanoTime() - sustainedNanos > HISTORY_INTERVAL.toNanos()
+                    && builder.workers().hasBurstTaskWithin(BUSY_TIMEOUT)) {
+                buildForSustainedLoad();
+                sustainedNanos = System.nanoTime();
             } else {
                 LockSupport.parkNanos(POLL_INTERVAL.toNanos());
             }
@@ -424,8 +457,10 @@ public final class AggregateSelector {
             int maxSeedCount,
             BooleanSupplier isStopped) {
         List<Shape> shapes = demand.listShapes();
-        for (Shape seed :
-                shapes.stream().filter(demand::isDue).limit(maxSeedCount).toList()) {
+        for (Shape seed : shapes.stream()
+                .filter(shape -> demand.isDue(shape, costs.repeatCount()))
+                .limit(maxSeedCount)
+                .toList()) {
             if (isStopped.getAsBoolean()) {
                 break;
             }
@@ -440,7 +475,7 @@ public final class AggregateSelector {
             } catch (UnsupportedAggregationException | CarpoolException e) {
                 LOG.debug("A shape gets no aggregate: {}", e.getMessage());
             }
-            demand.reject(seed);
+            demand.reject(seed, costs.repeatCount());
         }
         return Optional.empty();
     }

@@ -31,7 +31,7 @@ final class Demand {
     private final double firstReadWeight;
     private final Map<Shape, Map<Cell, Cost>> costsByShape = new HashMap<>();
 
-    /** The cost at which no aggregate repaid its build for a shape. */
+    /** The expected cost at which no aggregate repaid its build for a shape. */
     private final Map<Shape, Double> rejectedCosts = new HashMap<>();
 
     /** Numbers the dimensions and the measures of the shapes, so that a search compares bits. */
@@ -141,13 +141,13 @@ final class Demand {
         return Periods.getPeriod(date, Periods.WEEK);
     }
 
-    /** Returns whether a shape's cost has grown much since it was last rejected. */
-    boolean isDue(Shape shape) {
-        return getCost(shape) > 1.5 * rejectedCosts.getOrDefault(shape, 0.0);
+    /** Returns whether a shape's expected cost has grown much since it was last rejected. */
+    boolean isDue(Shape shape, double repeatCount) {
+        return repeatCount * getCost(shape) > 1.5 * rejectedCosts.getOrDefault(shape, 0.0);
     }
 
-    void reject(Shape shape) {
-        rejectedCosts.put(shape, getCost(shape));
+    void reject(Shape shape, double repeatCount) {
+        rejectedCosts.put(shape, repeatCount * getCost(shape));
     }
 
     void recordFailure(Candidate candidate) {

@@ -24,6 +24,7 @@ import dev.carpool.engine.scan.ComputeContext;
 import dev.carpool.engine.scan.ScanSource;
 import dev.carpool.engine.scan.Shape;
 import dev.carpool.engine.selection.AggregateCheckpoints;
+import dev.carpool.engine.selection.AggregateSelector;
 import dev.carpool.engine.selection.DeferredReads;
 import dev.carpool.engine.selection.SelectionLimits;
 import dev.carpool.engine.table.SiteSnapshot;
@@ -45,6 +46,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -386,6 +388,32 @@ class MaterializedAggregateTest {
         assertMatchesSql(read, version);
         assertThat(reads.countScannedRows("segment")).isEqualTo(scannedCount);
         assertThat(reads.evaluator.getAggregateBytes()).isGreaterThan(partialBytes);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sustainedLoadNeedsMoreReadsForAnAggregateThanTheHistory(boolean hasEnded) {
+        reads.replaceEvaluator(
+                new MemoryPool(256 << 20),
+                Settings.EMPTY,
+                TaskSizes.DEFAULT,
+                new SelectionLimits(0, NEVER, NEVER, 600, 8_000, false));
+        AggregateSelector selector = reads.evaluator.materialization.selector;
+        Read read = createRead("SELECT day, channel, sum(amount) FROM sales GROUP BY 1, 2", ALL_SITES);
+        assertMatchesSql(read, replicas.getVersion());
+        selector.buildForSustainedLoad();
+        assertThat(reads.evaluator.getAggregateBytes()).isZero();
+
+        if (hasEnded) {
+            selector.buildForHistory(() -> false);
+        } else {
+            IntStream.range(0, 12).forEach(_ -> assertMatchesSql(read, replicas.getVersion()));
+            selector.buildForSustainedLoad();
+        }
+
+        double scannedCount = reads.countScannedRows("segment");
+        assertMatchesSql(read, replicas.getVersion());
+        assertThat(reads.countScannedRows("segment")).isEqualTo(scannedCount);
     }
 
     @Test
