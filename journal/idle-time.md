@@ -6,7 +6,7 @@ At 640 sites, [building aggregates took 21% to 28% of the hubs' time in a burst]
 Cheap queries set the p99. After a power loss of all nodes, the slowest 1% executed for 76 s. Between bursts, a hub had over 6,000 idle CPU-seconds.
 
 All figures are single runs of `TestingEvaluatorBenchmark` with `copy_count=2`: 16 stores, 173 million rows, 4 cores and a 10 GiB heap, which is half of a hub. The load average was 30 to 150,
-so equal builds differ by about a fifth. **These runs did not compare answers**; `MaterializedAggregateTest` and `KeptResultTest` do. Other changes to the scans landed between the runs, so row counts say more than times.
+so equal builds differ by about a fifth. **Only the last run compared answers.** Other changes to the scans landed between the runs, so row counts say more than times.
 `all` had gaps of 900 s. `varied` had gaps of 450 s, and lacked its queries of `line_number`. No change here affects the bytes on site links.
 
 ## Builds in a burst
@@ -77,6 +77,15 @@ The spread savings first favoured a second aggregate over the extension of one, 
 
 Loading 1,667 MB of aggregates took 14 CPU-s from the page cache. The next burst took 16 CPU-s and had a p99 of 2.6 s, against 105 and 25.9 without them, of which about 30 CPU-s are the JIT compiler's.
 On a cluster of 3 stores, both hubs loaded all 10 aggregates after a SIGKILL of every node, and the oracle agreed with the 82 answers that it compared. Unsynchronized writes were not dropped in that test.
+
+## Result
+
+| `all`: the workers' CPU s; p99 s | Without aggregates | Burst 2 | Burst 3 | A new burst | The same after a restart |
+| --- | --- | --- | --- | --- | --- |
+| 1dfea8c0; the new burst followed 15 more minutes | 37.6; 26.6 | 8.0; 1.8 | 7.1; 1.5 | 12.0; 2.6 | As without aggregates |
+| With these changes, and the faster scans that landed meanwhile | 32.5; 21.3 | 4.4; 1.2 | 5.4; 1.6 | 6.0; 1.3 | 10.1; 2.7 |
+
+The aggregates took 1,140 MB in both runs at burst 3, which read 574 million rows instead of 807. After the restart, DuckDB agreed with all 150 sampled fragments.
 
 ## What stands in the way
 

@@ -6,7 +6,7 @@ A hub kept a [summary](fragment-evaluation.md) for each block and view. A fragme
 summary for every moved product. A burst over 32 stores took 31 to 39 CPU-seconds without distinct customers and cross-site joins, and a repeated
 one cost as much as a new one. The budget was 8. The last commit with summaries, `SharedViews`, `MissCosts` and `ReferenceCorrection` is the parent of c901d2c0.
 
-[The internals page](../docs/internals/materialized-aggregates.md) describes the result.
+[The internals page](../docs/internals/materialized-aggregates.md) describes the result. [Later work](idle-time.md) moves results between bursts, and stores aggregates on disk.
 
 ## Decisions
 
@@ -118,7 +118,6 @@ A year of decoded columns does not fit the cache of a 20 GB heap. With 13 GB, th
 
 ## Not done
 
-- Aggregates are not stored on disk, so a restart builds them again.
 - Aggregates that sites send, and a site's base aggregates, are scanned directly. No coarser ones are derived from them.
 - Per-receipt subqueries are not materialized.
 

@@ -7,6 +7,8 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.Source;
+import dev.carpool.core.catalog.Catalog;
+import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.expression.Expression.Column;
@@ -28,6 +30,7 @@ import dev.carpool.engine.selection.AggregateSelector;
 import dev.carpool.engine.selection.DeferredReads;
 import dev.carpool.engine.selection.SelectionLimits;
 import dev.carpool.engine.table.SiteSnapshot;
+import dev.carpool.storage.columnar.LookupTables;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -90,6 +93,24 @@ class MaterializedAggregateTest {
     /** Runs after each round's changes. */
     private Runnable afterRound = () -> {};
 
+    /** The reference tables of another incarnation of site 0. */
+    private record RecoveredTables(LookupTables tables) implements LookupTables {
+        @Override
+        public String getRelationSql(String table) {
+            return tables.getRelationSql(table);
+        }
+
+        @Override
+        public long getLastChangeVersion(String table, String column) {
+            return tables.getLastChangeVersion(table, column);
+        }
+
+        @Override
+        public long getIncarnation() {
+            return 2;
+        }
+    }
+
     @AfterEach
     void close() {
         reads.close();
@@ -147,11 +168,21 @@ class MaterializedAggregateTest {
 
     /** Only an intact manifest tells which aggregates to build again. */
     @ParameterizedTest
-    @ValueSource(strings = {"flipped chunks", "truncated chunks", "deleted chunks", "flipped json", "new incarnation"})
+    @ValueSource(
+            strings = {
+                "flipped chunks",
+                "truncated chunks",
+                "deleted chunks",
+                "flipped json",
+                "new incarnation",
+                "other references"
+            })
     void unusableSavedAggregateIsNotRead(String event, @TempDir Path directory) throws IOException {
         AggregateCheckpoints checkpoints = restart(directory);
+        replicas.references = event.equals("other references") ? RecoveredTables::new : snapshot -> snapshot;
         materialize(BY_CATEGORY);
         save(checkpoints, Long.MAX_VALUE);
+        replicas.references = snapshot -> snapshot;
         replicas.advance(ALL_SITES);
         if (event.equals("new incarnation")) {
             replicas.copySite(2, 2);
@@ -176,6 +207,24 @@ class MaterializedAggregateTest {
         double scannedCount = reads.countScannedRows("segment");
         assertMatchesSql(createRead(BY_CATEGORY, ALL_SITES), replicas.getVersion());
         assertThat(reads.countScannedRows("segment") > scannedCount).isEqualTo(event.endsWith("json"));
+    }
+
+    @Test
+    void aggregatesOfAnotherCatalogAreNotLoaded(@TempDir Path directory) {
+        AggregateCheckpoints checkpoints = restart(directory);
+        materialize(BY_CATEGORY);
+        save(checkpoints, Long.MAX_VALUE);
+        CatalogSnapshot saved = reads.sites.catalog.getSnapshot();
+        Catalog changed = new CatalogSnapshot(
+                saved.version() + 1, saved.tables(), List.of(), List.of(), List.of(saved.computeId()), Map.of());
+
+        try (WorkerPool workers = new WorkerPool(1);
+                FragmentEvaluator evaluator = new FragmentEvaluator(
+                        changed, reads.sites.database, workers, new MemoryPool(256 << 20), Settings.EMPTY)) {
+            evaluator.openCheckpoints(replicas, directory).awaitLoad();
+
+            assertThat(evaluator.getAggregateBytes()).isZero();
+        }
     }
 
     @Test
