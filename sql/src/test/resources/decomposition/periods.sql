@@ -52,6 +52,16 @@ SELECT count(*) FROM sales WHERE DATE '2026-07-01' - sale_date <> 1 AND NOT DATE
 SELECT count(*) FROM sales WHERE DATE '2026-07-01' - sale_date < 2000000000;
 SELECT count(*) FROM sales WHERE sale_date + INTERVAL '1 month' >= '2026-07-01';
 
+-- name: shift_by_a_fraction_of_a_second
+SELECT count(*), max(sale_date) FROM sales WHERE extract(epoch FROM sale_date + INTERVAL '23:59:59.999')::bigint < 1780358400;
+
+-- name: shift_to_before_the_first_year
+SELECT count(*) FROM sales WHERE extract(year FROM sale_date - 740048) = -1;
+SELECT count(*) FROM sales WHERE extract(isoyear FROM sale_date - 740048) = -1;
+
+-- name: age_beyond_the_last_year
+SELECT count(*) FROM sales WHERE DATE '9999-12-31' - sale_date > -1;
+
 -- name: periods_from_a_joined_row
 -- fragment: sales by[sale_date] measures[SUM(net_amount)]
 WITH b AS (SELECT max(calendar_date) - 90 AS day FROM calendar)

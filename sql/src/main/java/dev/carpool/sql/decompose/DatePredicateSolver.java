@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
 record DatePredicateSolver(ColumnSchema dateColumn) {
     private static final int MIN_DAY = (int) LocalDate.of(2, 1, 1).toEpochDay();
     private static final int MAX_DAY = (int) LocalDate.of(99_999, 12, 31).toEpochDay();
+    private static final int MAX_LITERAL_DAY = (int) LocalDate.of(9999, 12, 31).toEpochDay();
     private static final long SECONDS_PER_DAY = 86_400;
 
     /** Exceeds the offset of every time zone, so that a conversion is bounded without the zone's rules. */
@@ -118,7 +119,7 @@ record DatePredicateSolver(ColumnSchema dateColumn) {
                 && isDateColumn(value.getChildren().getLast())
                 && Literals.findValue(value.getChildren().getFirst()) instanceof LocalDate today
                 && Literals.findValue(bound) instanceof Long age) {
-            return age > today.toEpochDay() - MAX_DAY && age < today.toEpochDay() - MIN_DAY
+            return age >= today.toEpochDay() - MAX_LITERAL_DAY && age < today.toEpochDay() - MIN_DAY
                     ? compare(
                             Comparisons.mirror(operator),
                             value.getChildren().getLast(),
@@ -210,7 +211,10 @@ record DatePredicateSolver(ColumnSchema dateColumn) {
         return step == null ? null : day -> step.apply((LocalDateTime) input.apply(day));
     }
 
-    /** Returns the constant that a call adds to a date or to a timestamp without a zone. Months have no constant length. */
+    /**
+     * Returns the whole seconds that a call adds to a date or to a timestamp without a zone. Months have no constant length, and
+     * a cast could round a fraction of a second.
+     */
     private static @Nullable Duration findShift(Expression value) {
         if (!(value.isCall("+") || value.isCall("-"))
                 || !(value.type().equals(SqlType.DATE) || value.type().equals(SqlType.TIMESTAMP))
@@ -224,7 +228,10 @@ record DatePredicateSolver(ColumnSchema dateColumn) {
             when interval.months() == 0 -> Duration.ofDays(interval.days()).plus(interval.micros(), ChronoUnit.MICROS);
             case null, default -> null;
         };
-        return shift != null && value.isCall("-") ? shift.negated() : shift;
+        if (shift == null || shift.getNano() != 0) {
+            return null;
+        }
+        return value.isCall("-") ? shift.negated() : shift;
     }
 
     private @Nullable Function<LocalDateTime, Object> findStep(Call call, boolean isUpper) {
@@ -239,8 +246,8 @@ record DatePredicateSolver(ColumnSchema dateColumn) {
         return switch (call.name()) {
             case "at_utc" -> time -> time;
             case "cast" -> isNativeCast(call) ? time -> time.truncatedTo(ChronoUnit.DAYS) : null;
-            case "extract_year" -> time -> (long) time.getYear();
-            case "extract_isoyear" -> time -> (long) time.get(IsoFields.WEEK_BASED_YEAR);
+            case "extract_year" -> time -> skipYearZero(time.getYear());
+            case "extract_isoyear" -> time -> skipYearZero(time.get(IsoFields.WEEK_BASED_YEAR));
             // A cast above it could round a fraction of a second.
             case "extract_epoch" -> hasTime ? null : DatePredicateSolver::toNumber;
             case "date_trunc_year" -> time -> time.truncatedTo(ChronoUnit.DAYS).withDayOfYear(1);
@@ -252,6 +259,11 @@ record DatePredicateSolver(ColumnSchema dateColumn) {
             case "date_trunc_minute" -> time -> time.truncatedTo(ChronoUnit.MINUTES);
             default -> null;
         };
+    }
+
+    /** The year 1 BC is 0 in Java, and -1 in PostgreSQL. */
+    private static long skipYearZero(int year) {
+        return year > 0 ? year : year - 1L;
     }
 
     private static BigDecimal toNumber(Object value) {
