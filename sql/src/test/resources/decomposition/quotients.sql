@@ -26,3 +26,8 @@ SELECT floor(10 * discount_amount / nullif(net_amount + discount_amount, 0)), ce
 SELECT round(100 * (quantity / nullif(net_amount * 1301, 0)), 2), round(net_amount * 977 / nullif(quantity, 0)), count(*) FROM sales GROUP BY 1, 2;
 SELECT (cost_amount / net_amount)::numeric(9, 1), count(*) FROM sales WHERE net_amount <> 0 AND round(quantity / net_amount, 1) < 0.5 GROUP BY 1;
 SELECT channel, sum(round(net_amount / nullif(quantity, 0), 2)), max(CASE WHEN discount_amount <> 0 THEN round(quantity / discount_amount, 3) ELSE 0 END) FROM sales GROUP BY 1
+
+-- name: excluded_rows_cannot_overflow_a_widened_sum
+SELECT sum(weight * weight) FROM (
+  SELECT site_id, line_number, CASE WHEN line_number = 1 THEN 9223372036854775807 ELSE receipt_id END AS weight FROM sales) s
+  WHERE line_number * site_id > site_id;

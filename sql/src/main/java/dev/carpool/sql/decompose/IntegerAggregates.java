@@ -30,6 +30,9 @@ final class IntegerAggregates {
     /** Each operation's test repeats its operands. */
     private static final int MAX_NODE_COUNT = 64;
 
+    /** The digits of a bigint times an integer. A sum of wider values could overflow on rows that the residual excludes. */
+    private static final int MAX_ADDEND_PRECISION = 29;
+
     /** For each operation, the condition that a row evaluates it and that it overflows. */
     private final List<Expression> overflows = new ArrayList<>();
 
@@ -52,7 +55,10 @@ final class IntegerAggregates {
         }
         IntegerAggregates rewrite = new IntegerAggregates();
         Expression wide = rewrite.widen(argument, List.of());
-        if (wide == null || !wide.type().isExactNumber() || Expressions.canFail(wide)) {
+        if (wide == null
+                || !wide.type().isExactNumber()
+                || Expressions.canFail(wide)
+                || (call.name().equals("sum") && wide.type().precision() > MAX_ADDEND_PRECISION)) {
             return null;
         }
         Column value = allocator.createColumn(
