@@ -11,7 +11,7 @@ import java.util.List;
 
 /** The calls on the connection that a site dials to a hub. docs/internals/transfers.md describes the protocol. */
 public final class LinkProtocol {
-    public static final int VERSION = 13;
+    public static final int VERSION = 14;
 
     /** A hub refuses further requests to a site that has this many unanswered ones. */
     public static final int MAX_PENDING_REQUESTS = 20_000;

@@ -15,6 +15,8 @@ class LinkProtocolVersionTest {
             12,
             List.of("version", "users", "grantVersionsByName", "revocations"),
             13,
+            List.of("version", "users", "idsByName", "definitionVersionsByName", "suspendedNames", "revocations"),
+            14,
             List.of("version", "users", "idsByName", "definitionVersionsByName", "suspendedNames", "revocations"));
 
     @Test
