@@ -8,6 +8,7 @@ import dev.carpool.core.Json;
 import dev.carpool.core.SourceHealth;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.config.Membership;
 import dev.carpool.core.config.Role;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.Topology;
@@ -115,7 +116,21 @@ final class ClusterClient implements AutoCloseable {
         return callCoordinator("/v1/membership", HttpRequest.newBuilder(), MembershipStatus.class);
     }
 
-    MembershipStatus changeTopology(long expectedVersion, Topology topology) throws IOException, InterruptedException {
+    /** The leader raises the version by itself, as when a site joins. So only a topology other than {@code current}'s is a conflict. */
+    MembershipStatus changeTopology(Membership current, Topology topology) throws IOException, InterruptedException {
+        try {
+            return putTopology(current.version(), topology);
+        } catch (CarpoolException e) {
+            Membership latest = getMembership().membership();
+            if (latest.version() <= current.version() || !latest.topology().equals(current.topology())) {
+                throw e;
+            }
+            return changeTopology(latest, topology);
+        }
+    }
+
+    private MembershipStatus putTopology(long expectedVersion, Topology topology)
+            throws IOException, InterruptedException {
         byte[] body = Json.MAPPER.writeValueAsBytes(new MembershipRoutes.Change(expectedVersion, topology));
         return callCoordinator(
                 "/v1/membership",

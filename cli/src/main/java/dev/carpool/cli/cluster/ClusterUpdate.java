@@ -112,7 +112,7 @@ public final class ClusterUpdate {
             Difference difference = computeDifference(current.topology(), planned);
             checkDifference.accept(difference);
             MembershipStatus status = client.changeTopology(
-                    current.version(),
+                    current,
                     AddedCertificates.issueCertificates(directory, spec, current.topology(), planned, false, _ -> {}));
             Topology topology = status.membership().topology();
             AddedCertificates.recordRemovals(directory, current.topology(), topology);

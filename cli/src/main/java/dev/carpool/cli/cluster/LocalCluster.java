@@ -169,7 +169,7 @@ public final class LocalCluster {
             Topology limited = current.topology()
                     .withLinkLimits(new Settings(directory.readSpec().settings()));
             if (!limited.equals(current.topology())) {
-                client.changeTopology(current.version(), limited);
+                client.changeTopology(current, limited);
             }
         }
         new ClusterUsers(directory).publishUsers();

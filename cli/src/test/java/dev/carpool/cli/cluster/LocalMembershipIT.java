@@ -3,10 +3,12 @@ package dev.carpool.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.carpool.core.config.Membership;
 import dev.carpool.core.config.Role;
 import dev.carpool.core.config.Topology;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -39,7 +41,7 @@ class LocalMembershipIT {
                     spec.hubs(),
                     spec.sites().stream().filter(site -> site.siteId() != 2).toList()));
             try (ClusterClient client = new ClusterClient(testing.cluster.readClusterFile())) {
-                client.changeTopology(client.getMembership().membership().version(), remaining);
+                client.changeTopology(client.getMembership().membership(), remaining);
             }
 
             assertThatThrownBy(() -> testing.membership.addMachine(Role.HUB))
@@ -49,6 +51,35 @@ class LocalMembershipIT {
             testing.membership.removeNode("site-2");
             testing.cluster.start();
             assertThat(testing.querySum()).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void changeOfTheTopologyConflictsOnlyWithAnotherTopology(@TempDir Path root) throws Exception {
+        try (TestingCluster testing = new TestingCluster(root)) {
+            testing.start(1, 1, 1, 2);
+            Membership current = testing.getMembership().membership();
+            Membership outdated = Membership.createInitial(current.version() - 1, current.topology());
+            ClusterSpec spec = getDirectory(testing).readSpec();
+            IntFunction<Topology> removeSite = siteId -> TopologyBuilder.build(spec.withNodes(
+                    spec.coordinators(),
+                    spec.hubs(),
+                    spec.sites().stream()
+                            .filter(site -> site.siteId() != siteId)
+                            .toList()));
+
+            try (ClusterClient client = new ClusterClient(testing.cluster.readClusterFile())) {
+                assertThat(
+                                client
+                                        .changeTopology(outdated, removeSite.apply(2))
+                                        .membership()
+                                        .topology()
+                                        .getSiteIds()
+                                        .stream())
+                        .containsExactly(0, 1);
+                assertThatThrownBy(() -> client.changeTopology(current, removeSite.apply(1)))
+                        .hasMessageContaining("has changed meanwhile");
+            }
         }
     }
 

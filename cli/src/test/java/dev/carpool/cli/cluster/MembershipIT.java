@@ -101,7 +101,7 @@ class MembershipIT {
                         .toList());
 
                 for (Topology topology : List.of(without, both)) {
-                    client.changeTopology(client.getMembership().membership().version(), topology);
+                    client.changeTopology(client.getMembership().membership(), topology);
                     while (!ClusterUpdate.findPending(client.getMembership()).isEmpty()) {
                         Thread.sleep(100);
                     }
@@ -117,7 +117,7 @@ class MembershipIT {
             Membership membership = client.getMembership().membership();
             Topology current = membership.topology();
             client.changeTopology(
-                    membership.version(),
+                    membership,
                     new Topology(
                             current.coordinators(),
                             List.of(current.hubs().getLast()),
