@@ -31,3 +31,6 @@ SELECT channel, sum(round(net_amount / nullif(quantity, 0), 2)), max(CASE WHEN d
 SELECT sum(weight * weight) FROM (
   SELECT site_id, line_number, CASE WHEN line_number = 1 THEN 9223372036854775807 ELSE receipt_id END AS weight FROM sales) s
   WHERE line_number * site_id > site_id;
+
+-- name: compared_quotient_with_a_wide_divisor
+SELECT count(*) FROM sales WHERE quantity / (greatest(receipt_id, 9000000000000000000)::numeric * 2147483647) > 99999999;

@@ -190,6 +190,17 @@ class DecompositionTest {
     }
 
     @Test
+    void widePivotOfQuotientsKeepsItsOperandsAsKeys() {
+        String averages = IntStream.range(0, 40)
+                .mapToObj("avg(CASE WHEN product_id = %d THEN net_amount / nullif(quantity, 0) END)"::formatted)
+                .collect(Collectors.joining(", "));
+
+        assertThat(checkStatement("SELECT %s FROM sales".formatted(averages)).fragments())
+                .allSatisfy(
+                        fragment -> assertThat(fragment.definition().measures()).isEmpty());
+    }
+
+    @Test
     void comparedQuotientRaisesADivisionByZero() {
         CompiledQuery query = databases.compile("SELECT count(*) FROM sales WHERE net_amount / discount_amount > 2");
 

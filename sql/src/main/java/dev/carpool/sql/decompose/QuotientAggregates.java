@@ -44,6 +44,9 @@ final class QuotientAggregates {
     /** A regular quotient is on the same side as its key of each number with one more fractional digit than this. */
     private static final int MAX_ROUNDED_SCALE = 4;
 
+    /** An average adds five calls, and the time to prepare a residual grows faster than their number. */
+    private static final int MAX_ADDED_CALL_COUNT = 100;
+
     private static final Set<String> ROUNDING_NAMES = Set.of("round", "trunc", "floor", "ceil", "$fit");
 
     private final Catalog catalog;
@@ -71,7 +74,7 @@ final class QuotientAggregates {
                 results.put(call.output(), result);
             }
         }
-        return results.isEmpty()
+        return (results.isEmpty() || calls.size() - aggregate.calls().size() > MAX_ADDED_CALL_COUNT)
                 ? Optional.empty()
                 : Optional.of(Relations.createProject(
                         decomposer.apply(

@@ -61,6 +61,10 @@ public final class QuotientComparisons {
                 compare(operator, dividend, product),
                 CaseBranch.createGuard(
                         compare("<", divisor, literal(0)), compare(Comparisons.mirror(operator), dividend, product)));
+        // The common type of the dividend and the product may be too narrow for the product.
+        if (Expressions.canFail(result)) {
+            return Optional.empty();
+        }
         if (!divisor.equals(original) || !division.canFail()) {
             return Optional.of(result);
         }
