@@ -45,27 +45,40 @@ public final class TestingGrammar {
         return expandRule(ruleName, new HashMap<>());
     }
 
+    /** Returns one statement for each alternative of a rule. */
+    public List<String> generateEachAlternative(String ruleName) {
+        return getAlternatives(ruleName).stream()
+                .map(alternative -> expandAlternative(alternative, new HashMap<>()))
+                .toList();
+    }
+
+    private List<String> getAlternatives(String name) {
+        return Objects.requireNonNull(rules.get(name), "no rule has name=" + name);
+    }
+
     private String expandRule(String name, Map<String, String> variables) {
-        List<String> alternatives = Objects.requireNonNull(rules.get(name), "no rule has name=" + name);
-        return PLACEHOLDER
-                .matcher(alternatives.get(random.nextInt(alternatives.size())))
-                .replaceAll(match -> {
-                    String child = match.group(2);
-                    if (child == null) {
-                        return String.valueOf(
-                                random.nextInt(Integer.parseInt(match.group(3)), Integer.parseInt(match.group(4)) + 1));
-                    }
-                    if (match.group(1).isEmpty()) {
-                        String text = expandRule(child, variables);
-                        return Matcher.quoteReplacement(
-                                match.group(5) == null
-                                        ? text
-                                        : text.replaceAll("\\b" + match.group(5) + "\\.", match.group(6) + "."));
-                    }
-                    if (!variables.containsKey(child)) {
-                        variables.put(child, expandRule(child, variables));
-                    }
-                    return Matcher.quoteReplacement(variables.get(child));
-                });
+        List<String> alternatives = getAlternatives(name);
+        return expandAlternative(alternatives.get(random.nextInt(alternatives.size())), variables);
+    }
+
+    private String expandAlternative(String alternative, Map<String, String> variables) {
+        return PLACEHOLDER.matcher(alternative).replaceAll(match -> {
+            String child = match.group(2);
+            if (child == null) {
+                return String.valueOf(
+                        random.nextInt(Integer.parseInt(match.group(3)), Integer.parseInt(match.group(4)) + 1));
+            }
+            if (match.group(1).isEmpty()) {
+                String text = expandRule(child, variables);
+                return Matcher.quoteReplacement(
+                        match.group(5) == null
+                                ? text
+                                : text.replaceAll("\\b" + match.group(5) + "\\.", match.group(6) + "."));
+            }
+            if (!variables.containsKey(child)) {
+                variables.put(child, expandRule(child, variables));
+            }
+            return Matcher.quoteReplacement(variables.get(child));
+        });
     }
 }

@@ -9,6 +9,7 @@ import dev.carpool.sql.TestingEdgeValues;
 import dev.carpool.sql.TestingGrammar;
 import dev.carpool.sql.TestingQueryGenerator;
 import dev.carpool.sql.TestingTpch;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -21,7 +22,6 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -65,14 +65,24 @@ class DifferentialIT {
         TestingGrammar grammar = new TestingGrammar("bodega.txt", random);
         try (TestingDatabases databases = TestingBodega.start()) {
             databases.executeOnPostgres(TestingGrammar.readResource("dense-rows.sql"));
-            checkRetained(databases, grammar, retained, List.of(), cluster -> {
+            try (TestingMirroredCluster cluster = startRetainingCluster(databases, retained)) {
+                runRounds(
+                        cluster,
+                        grammar,
+                        generateSpecializedQueries(),
+                        () -> grammar.generateSql("query"),
+                        ROUND_COUNT);
                 // A reference change forces a diff, and every random round may have one.
                 for (int index = 0; index < 3; index++) {
                     cluster.commitDml("UPDATE sales SET quantity = %d WHERE site_id = 1".formatted(index));
                     cluster.submitQuery("SELECT channel, count(*), sum(quantity) FROM sales GROUP BY 1");
                     cluster.assertSameAnswers();
                 }
-            });
+                assertRetainedPaths(cluster, retained);
+                if (retained == Retained.COLUMNS) {
+                    checkHubRestart(cluster);
+                }
+            }
         }
     }
 
@@ -85,7 +95,10 @@ class DifferentialIT {
             List<String> fixedQueries = Stream.generate(() -> grammar.generateSql("shared_constant_query"))
                     .limit(BATCH_SIZE / 2)
                     .toList();
-            checkRetained(databases, grammar, retained, fixedQueries, _ -> {});
+            try (TestingMirroredCluster cluster = startRetainingCluster(databases, retained)) {
+                runRounds(cluster, grammar, fixedQueries, () -> grammar.generateSql("query"), ROUND_COUNT);
+                assertRetainedPaths(cluster, retained);
+            }
         }
     }
 
@@ -100,7 +113,7 @@ class DifferentialIT {
                 runRounds(
                         cluster,
                         grammar,
-                        List.of(),
+                        generateSpecializedQueries(),
                         () -> grammar.generateSql("expensive_query"),
                         mode == SharingMode.FULL ? ROUND_COUNT : 1);
                 assertThat(cluster.readUsedPaths())
@@ -197,34 +210,52 @@ class DifferentialIT {
         }
     }
 
-    private void checkRetained(
-            TestingDatabases databases,
-            TestingGrammar grammar,
-            Retained retained,
-            List<String> fixedQueries,
-            ThrowingConsumer<TestingMirroredCluster> finalRounds)
+    private TestingMirroredCluster startRetainingCluster(TestingDatabases databases, Retained retained)
             throws Exception {
-        try (TestingMirroredCluster cluster = startCluster(
+        return startCluster(
                 databases,
                 SharingMode.FULL,
                 Map.of(
                         "retention.materialization",
                         retained == Retained.COLUMNS ? "always" : "never",
                         "hub.aggregate_repeat_count",
-                        "2000000"))) {
-            runRounds(cluster, grammar, fixedQueries, () -> grammar.generateSql("query"), ROUND_COUNT);
-            finalRounds.accept(cluster);
-            assertThat(cluster.readUsedPaths())
-                    .contains(ExecutionPath.HUB_JAVA_SCAN)
-                    .containsAll(
-                            retained == Retained.COLUMNS
-                                    ? List.of(ExecutionPath.RETAINED_COLUMNS, ExecutionPath.HUB_SUMMARY)
-                                    : List.of(
-                                            ExecutionPath.SITE_JAVA_SCAN,
-                                            ExecutionPath.RETAINED_AGGREGATE,
-                                            ExecutionPath.AGGREGATE_DIFF,
-                                            ExecutionPath.LOG_REPLAY));
+                        "2000000"));
+    }
+
+    private static void assertRetainedPaths(TestingMirroredCluster cluster, Retained retained) throws Exception {
+        assertThat(cluster.readUsedPaths())
+                .contains(ExecutionPath.HUB_JAVA_SCAN)
+                .containsAll(
+                        retained == Retained.COLUMNS
+                                ? List.of(ExecutionPath.RETAINED_COLUMNS, ExecutionPath.HUB_SUMMARY)
+                                : List.of(
+                                        ExecutionPath.SITE_JAVA_SCAN,
+                                        ExecutionPath.RETAINED_AGGREGATE,
+                                        ExecutionPath.AGGREGATE_DIFF,
+                                        ExecutionPath.LOG_REPLAY));
+    }
+
+    /** The hubs load aggregates that are older than a deletion and a reference change, and then move them further. */
+    private static void checkHubRestart(TestingMirroredCluster cluster) throws Exception {
+        // Which queries got an aggregate depends on timing, so all are repeated.
+        List<String> queries = cluster.listSubmittedQueries();
+        cluster.awaitSavedAggregates();
+        for (int index = 0; index < 2; index++) {
+            cluster.commitDml("DELETE FROM sales WHERE site_id = %d AND receipt_id %% 50 = 7".formatted(1 + index));
+            cluster.commitDml("UPDATE products SET category = 'C9' WHERE product_id = %d".formatted(20 + index));
+            if (index == 0) {
+                cluster.restartHubs();
+            }
+            queries.forEach(cluster::submitQuery);
+            cluster.assertSameAnswers();
         }
+        assertThat(cluster.readHubLogs()).containsPattern("Loaded the saved aggregates: .*loadedCount=[1-9]");
+        assertThat(cluster.readUsedPaths()).contains(ExecutionPath.HUB_SUMMARY);
+    }
+
+    /** They have their own generator, so a new form changes no other query or transaction of a seed. */
+    private static List<String> generateSpecializedQueries() throws IOException {
+        return new TestingGrammar("bodega.txt", new Random(SEED)).generateEachAlternative("specialized_query");
     }
 
     private void checkBodega(SharingMode mode, int roundCount) throws Exception {

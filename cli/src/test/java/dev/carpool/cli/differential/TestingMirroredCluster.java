@@ -2,11 +2,13 @@ package dev.carpool.cli.differential;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.carpool.cli.cluster.ClusterFile;
 import dev.carpool.cli.cluster.LocalCluster;
 import dev.carpool.cli.cluster.LocalClusterOptions;
 import dev.carpool.cli.differential.TestingClusterClient.Answer;
 import dev.carpool.core.SqlText;
 import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.config.Role;
 import dev.carpool.sql.TestingDatabases;
 import dev.carpool.storage.Database;
 import java.io.IOException;
@@ -15,11 +17,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -32,6 +37,8 @@ import org.postgresql.PGConnection;
  * one and keeps a PostgreSQL snapshot open, so an answer is compared with the rows at exactly its version.
  */
 final class TestingMirroredCluster implements AutoCloseable {
+    private static final Duration SAVE_TIMEOUT = Duration.ofMinutes(3);
+
     private record Submission(String sql, long minVersion, Future<Answer> answer) {}
 
     private final TestingDatabases databases;
@@ -42,6 +49,7 @@ final class TestingMirroredCluster implements AutoCloseable {
     private final NavigableMap<Long, Connection> snapshots = new TreeMap<>();
     private final List<Submission> submissions = new ArrayList<>();
     private final List<String> statements = new ArrayList<>();
+    private final Set<String> submittedQueries = new LinkedHashSet<>();
     private int answerCount;
 
     /** Starts one coordinator, two hubs and the sites, on the current rows of databases. */
@@ -65,6 +73,11 @@ final class TestingMirroredCluster implements AutoCloseable {
         return answerCount;
     }
 
+    /** Returns each distinct query so far. */
+    List<String> listSubmittedQueries() {
+        return List.copyOf(submittedQueries);
+    }
+
     List<ExecutionPath> readUsedPaths() throws IOException, InterruptedException {
         return ExecutionPath.findUsedPaths(client.readPositiveCounters());
     }
@@ -72,6 +85,7 @@ final class TestingMirroredCluster implements AutoCloseable {
     /** Submits a query that must see all commits so far, without waiting for its answer. */
     void submitQuery(String sql) {
         long minVersion = snapshots.lastKey();
+        submittedQueries.add(sql);
         submissions.add(new Submission(sql, minVersion, executor.submit(() -> client.runQuery(sql, minVersion))));
     }
 
@@ -84,6 +98,39 @@ final class TestingMirroredCluster implements AutoCloseable {
             openSnapshot(version);
             statements.add(version + ": " + sql);
         }
+    }
+
+    /** Waits until a hub has saved its materialized aggregates, which it does every 30 s. */
+    void awaitSavedAggregates() throws IOException, InterruptedException {
+        List<Path> manifests = listHubs().stream()
+                .map(hub -> hub.dataDirectory().resolve("retained/aggregates/manifest.json"))
+                .toList();
+        long deadlineNanos = System.nanoTime() + SAVE_TIMEOUT.toNanos();
+        while (manifests.stream().noneMatch(Files::exists)) {
+            assertThat(deadlineNanos - System.nanoTime())
+                    .as("time left for one of %s", manifests)
+                    .isPositive();
+            Thread.sleep(100);
+        }
+    }
+
+    /** Kills all hubs, and returns when the leader reaches their new processes. */
+    void restartHubs() throws IOException, InterruptedException {
+        List<ProcessHandle> processes = listHubs().stream()
+                .map(hub -> ProcessHandle.of(hub.pid()).orElseThrow())
+                .toList();
+        processes.forEach(ProcessHandle::destroyForcibly);
+        processes.forEach(process -> process.onExit().join());
+        cluster.start();
+    }
+
+    String readHubLogs() throws IOException {
+        StringBuilder logs = new StringBuilder();
+        for (ClusterFile.Node hub : listHubs()) {
+            logs.append(Files.readString(
+                    cluster.getClusterFile().resolveSibling("logs").resolve(hub.name() + ".log")));
+        }
+        return logs.toString();
     }
 
     /** Waits for the submitted queries, and asserts that each answer equals PostgreSQL's, text for text. */
@@ -113,6 +160,10 @@ final class TestingMirroredCluster implements AutoCloseable {
         }
         closeSnapshots(snapshots);
         capture.close();
+    }
+
+    private List<ClusterFile.Node> listHubs() throws IOException {
+        return cluster.readClusterFile().getNodes(Role.HUB);
     }
 
     private Optional<String> findDifference(Submission submission)

@@ -10,6 +10,7 @@ import dev.carpool.hub.aggregate.ShardReader.SharedAggregateLease;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -32,9 +33,16 @@ class SiteWaitTest {
             CompletableFuture<FragmentAggregateRows> read = lease.read(new WindowPlan.FragmentPlan(SLICE, 0));
             hub.gateway.firstFetch.join();
             awaitSiteState(hub, true);
-            for (int index = 0; index < hub.services.workers().getWorkerCount(); index++) {
-                var _ = hub.services.workers().submit(0, workerGate::join);
+            int workerCount = hub.services.workers().getWorkerCount();
+            CountDownLatch blockedWorkers = new CountDownLatch(workerCount);
+            for (int index = 0; index < workerCount; index++) {
+                var _ = hub.services.workers().submit(0, () -> {
+                    blockedWorkers.countDown();
+                    return workerGate.join();
+                });
             }
+            // A gate task that is still queued could be overtaken by the read's tasks.
+            blockedWorkers.await();
             hub.nanos.addAndGet(TimeUnit.SECONDS.toNanos(2));
             transferGate.complete(true);
             awaitSiteState(hub, false);
