@@ -228,7 +228,7 @@ record DatePredicateSolver(ColumnSchema dateColumn) {
             when interval.months() == 0 -> Duration.ofDays(interval.days()).plus(interval.micros(), ChronoUnit.MICROS);
             case null, default -> null;
         };
-        if (shift == null || shift.getNano() != 0) {
+        if (shift == null || shift.toNanosPart() != 0) {
             return null;
         }
         return value.isCall("-") ? shift.negated() : shift;
