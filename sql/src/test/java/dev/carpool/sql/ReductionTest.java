@@ -223,6 +223,19 @@ class ReductionTest {
                 .allMatch(reduction -> databases.findKeys(reduction).isComplete());
     }
 
+    /** DuckDB evaluates a filtered {@code count(*)} by visiting each row of each frame. */
+    @Test
+    void runningCountsHaveNoQuadraticForm() {
+        CompiledQuery query = databases.assertSameRows("""
+                SELECT item_id, count(*) FILTER (WHERE item_id % 3 = 0) OVER (ORDER BY item_id),
+                  count(*) FILTER (WHERE item_id > 9) OVER (ORDER BY item_id ROWS BETWEEN 3 PRECEDING AND 2 PRECEDING)
+                FROM sales WHERE item_id IN (SELECT item_id FROM orders WHERE quantity < 20) GROUP BY 1""");
+
+        assertThat(List.of(query, query.reductions().getFirst().keyQuery()))
+                .allSatisfy(compiled ->
+                        assertThat(compiled.residualSql()).contains(" OVER ").doesNotContain("count(*) FILTER"));
+    }
+
     @Test
     void appliesBothEndsOfAJoinedRangeOfDates() {
         CompiledQuery query = databases.assertSameRows(

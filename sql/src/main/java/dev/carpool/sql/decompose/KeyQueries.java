@@ -51,10 +51,11 @@ final class KeyQueries {
         if (!hasRanges) {
             return "SELECT k, k, 1 FROM (%s) LIMIT %d".formatted(distinctSql, KeySet.MAX_SIZE + 2);
         }
-        // A range starts after each of the widest gaps between the values.
+        // A range starts after each of the widest gaps between the values. A filtered count(*) would take quadratic
+        // time.
         return """
                 SELECT min(k), max(k), count(*) FROM (
-                  SELECT k, count(*) FILTER (WHERE is_start) OVER (ORDER BY k) AS range_index FROM (
+                  SELECT k, count(CASE WHEN is_start THEN 1 END) OVER (ORDER BY k) AS range_index FROM (
                     SELECT k, gap > 1 AND row_number() OVER (ORDER BY gap DESC NULLS LAST, k) < %d AS is_start FROM (
                       SELECT k, CAST(k AS HUGEINT) - lag(k) OVER (ORDER BY k) AS gap FROM (%s))))
                 GROUP BY range_index, k IS NULL""".formatted(KeySet.MAX_SIZE, distinctSql);

@@ -86,6 +86,10 @@ public final class AggregateFunctions {
                     && Expressions.streamColumns(call.arguments().getFirst())
                             .findAny()
                             .isEmpty() -> "min(" + arguments.getFirst() + ")" + suffix;
+            // DuckDB evaluates a filtered count(*) by visiting each row of each frame.
+            case String name
+            when name.equals("count") && arguments.isEmpty() && filter != null && !overSql.isEmpty() ->
+                "count(CASE WHEN " + expressionSql.apply(filter) + " THEN 1 END)" + overSql;
             // A list that is only summed, so the decomposition may multiply an addend instead of repeating it.
             case "$addends" -> "string_agg(CAST(" + arguments.getFirst() + " AS VARCHAR), ',')" + suffix;
             default -> {
