@@ -47,3 +47,13 @@ cluster without queries. The machine and the order of runs were as above.
 Commit bf842322 also replayed 90 s of the mixed workload on 60 stores, 4 warehouses, 3 hubs and 3 coordinators. One hub was killed
 during the cold burst. All 2,300 queries were answered during 701 commits, and the oracle agreed with all 580 sampled answers. The
 machine was shared, at a load average above 100, so the median wait of 68 s means little.
+
+## The fixes from 4b4bc3cf to 1dfea8c0
+
+Three alternating runs of `bench-shard --short --days 120 --gap 12 --phases cold-burst,later-bursts --skip-peer --compare 60` showed no cost. The oracle agreed with about 155 of each run's 8,109 answers.
+
+| Runs 1, 2, 3 | 4b4bc3cf | 1dfea8c0 |
+| --- | --- | --- |
+| Cold p99, s | 11.4, 12.5, 12.6 | 13.7, 12.2, 12.4 |
+| Warm p99, s | 1.60, 1.22, 1.69 | 1.51, 1.04, 1.04 |
+| Site links, MB | 48, 51, 48 | 51, 46, 46 |

@@ -75,3 +75,85 @@ Site links carried 13,965 MB in the first 32 minutes, of which 12,397 MB were co
 ### Conclusion
 
 The hubs are busy and finish together, so each must do less: no key query on held columns, a cheap path for the forms that the engine lacks, and no building of aggregates during a burst.
+
+## Second table: commit 4cfc6826, on the project's held-out workload
+
+One run, with the layout, data and trace of the [run at 69388869](whole-chain.md#third-question), on other machines. [Performance](../docs/performance.md#640-sites) has the commands and the checks.
+The nodes had the package's AOT caches; whether the earlier run had them is not recorded. Three hubs and the coordinators ran a profiler at 50 samples a second until the power loss.
+Later commits are not in it: the fix of the [quadratic key query](bugs/key_query_takes_quadratic_time.md), the merge before a residual, integer arithmetic as measures, and two changes to the selection of aggregates.
+
+### Waits against the limit
+
+The limits are counted as in the first table, from the rows that the hubs read. The cold one is that table's, and that of the power loss is the time until the last node was healthy.
+
+| Requests, seconds | Median | p99 | Last | p99 at 69388869 | Target | Limit |
+| --- | --- | --- | --- | --- | --- | --- |
+| Cold burst of 2,000 | 23 | **67** | 75 | 55 | 20 | 2.5 |
+| Second burst | 1.2 | 5.9 | 8.9 | 7.1 | | 0.5 |
+| Between bursts | 0.09 | **1.6** | 16 | 2.3 | 0.5 | 0.02 |
+| Third burst | 0.8 | **9.6** | 11 | 16 | 2 | 0.4 |
+| Other dashboards | 1.6 | 5.8 | One timed out | 8.4 | | 0.5 |
+| Burst of 10,000 | 8.8 | **29** | 58 | 87 | 5 | 1.9 |
+| Other queries at 250,000 an hour | 0.2 | 18 | 61 | 156 | | |
+| Fourth burst | 1.2 | 5.1 | 13 | 53 | | 0.4 |
+| A zone and the leader are paused | 5.7 | **14** | 42 | 31 | 10 | 0.6, and 2 to detect it |
+| The next burst, on 10 hubs | 1.3 | 11 | 19 | 46 | | |
+| One hub is paused | 2.8 | **6.3** | 9.4 | | 5 | 0.4, and 2 to detect it |
+| All nodes lose power; from their restart | 59 | **237** | 243 | | 30 | 43 |
+
+**Every target is missed.** The warm phases improved by 1.2 to 10 times, the cold burst got worse, and the power loss is far worse than the 105 s of the first table.
+That run differs in its workload, and this one also dropped the clean pages of each machine's page cache.
+
+### Machines
+
+The method is that of the first table, and `bench/distributed summarize` prints it. CPU seconds run until the burst's last answer, and include background work. Paused hubs count as waiting.
+
+| Burst | Nodes | Half, 90%, last, s | CPU-s: median, most | Computing | Sending | Disk | Stolen | Waiting |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Cold | hub | 73.6, 73.9, 74.1 | 251.8, 268.9 | 41% | 3% | 0% | 5% | 51% |
+| Cold | site | 69.0, 73.9, 75.1 | 16.1, 37.1 | 44% | 1% | 0% | 4% | 51% |
+| Cold | coordinator | 7.1, 28.7, 28.7 | 39.2, 81.6 | 30% | 7% | 0% | 6% | 57% |
+| Second | hub | 6.0, 6.4, 8.9 | 36.5, 57.8 | 63% | 6% | 0% | 4% | 27% |
+| Third | hub | 9.5, 9.7, 10.1 | 38.9, 51.4 | 47% | 4% | 0% | 5% | 44% |
+| Third | site | 7.9, 9.7, 11.4 | 1.7, 9.0 | 36% | 1% | 0% | 4% | 59% |
+| Third | coordinator | 6.7, 7.0, 7.0 | 6.4, 8.9 | 20% | 7% | 1% | 16% | 57% |
+| Other dashboards | hub | 13.2, 13.5, 13.6 | 56.7, 68.6 | 52% | 3% | 0% | 7% | 38% |
+| 10,000 | hub | 55.7, 56.4, 56.6 | 325.7, 376.4 | 68% | 5% | 0% | 4% | 23% |
+| 10,000 | site | 15.5, 56.2, 58.5 | 5.4, 22.3 | 19% | 1% | 0% | 3% | 77% |
+| 10,000 | coordinator | 24.0, 42.3, 42.3 | 44.2, 82.7 | 28% | 9% | 1% | 2% | 60% |
+| A zone's loss | hub | 0.8, 36.6, 39.9 | 54.2, 217.3 | 25% | 1% | 0% | 1% | 73% |
+| A hub's loss | hub | 7.7, 8.7, 9.2 | 28.5, 52.3 | 41% | 3% | 0% | 10% | 46% |
+| Power loss | hub | 147.5, 263.9, 266.2 | 812.6, 1025.1 | 38% | 2% | 1% | 4% | 55% |
+| Power loss | site | 213.6, 245.8, 254.1 | 44.8, 90.6 | 35% | 1% | 0% | 3% | 62% |
+| Power loss | coordinator | 196.1, 225.7, 225.7 | 149.5, 211.1 | 17% | 5% | 0% | 4% | 74% |
+
+| Mean wait by the queries' records, s | Queue | Planning | Sites | Execution | Admission, log and client |
+| --- | --- | --- | --- | --- | --- |
+| Cold burst | 1.5 | 1.7 | 15.5 | 4.0 | 1.4 |
+| Second burst; its slowest 1% | 0.4; 0.2 | 0.2; 0.2 | 0.5; 5.0 | 0.4; 0.7 | 0.2; 0.2 |
+| Third burst; its slowest 1% | 0.05; 0.06 | 0.1; 0.1 | 0.5; **9.9** | 0.7; 0.2 | 0.1; 0.1 |
+| 7,367 of the 10,000; their slowest 1% | 3.4; 5.2 | 0.4; 0.4 | 0.2; 2.1 | 1.3; 22 | 3.0; 3.7 |
+
+This build counted the wait of each query that the leader logged as execution, which affects the slowest of those over 10 s.
+
+### Why the last ones were last, and what stands in the way
+
+**The cliff at DuckDB is gone.** In the 40 minutes before the power loss, the hubs left 10 scans to it. The bottleneck has moved, and differs by phase.
+
+| Miss | Measurement | What stands in the way |
+| --- | --- | --- |
+| Third burst | Its slowest 1% waited 9.9 of 10.4 s for sites. 9% of its queries moved bytes. The busiest sites used 8 to 9 CPU-s, against a median of 1.7, each on one core. | A chain-wide query waits for the slowest site that lacks a column. From minute 15 to 30, 5.5% of the reads needed a site, and one sampled hub copied almost nothing. The [bound of 2N](copies-under-load.md#what-the-first-half-hour-cannot-regain) holds the copies back at one shard; that was not confirmed here. |
+| A hub's CPU time in it: 39 s at the median and 51 at most, against 15 | The hubs read 33 billion rows in the 20 to 30 s around it, three quarters of them from columns. In one profile, scans were 54%, with moved products at 17% and reading or decoding columns at 23%. | First reads and distinct counts, which no aggregate serves, and scans that cost [4 to 15 ns a row](row-plans.md) against 0.8. Aggregates fill their 4.7 GB. |
+| Between bursts | Not attributed | Probably the same reads at sites |
+| Burst of 10,000 | Hubs computed 68% of the time, 326 CPU-s each in 58 s, and three lost a quarter to a third of their cores to their hosts. They copied 0.8 GB of columns in those two minutes. | The same scans. Queueing and admission took 6.4 of the mean 8.3 s. |
+| Longest wait, against 10 s | One query timed out. The next longest were 16 s at the normal load, and 61 s at the tenfold one. | That query's cause is found and fixed. |
+| A lost zone or hub | Not attributed | Detection takes 2 s, and the standby then has a burst of its own. |
+| Cold burst | 90% were answered after 39 s. The rest waited for one hub, whose busy site 423 took 35 CPU-s on a machine that lost 27% to its host. | The largest stores' [flat profile](site-cpu-time.md), on one core. JIT compilation was 36% of a hub's profile. |
+| Power loss | Half of the machines were healthy after 16 s. Loading 4 to 4.7 GB of aggregates took a hub 12 to 61 s, and reads wait for only 20. Hubs then used 810 CPU-s each, and were idle 55% of the time. | **The cause is not known.** Over three quarters of the logged waits were for one hub, which had idle workers and read under 3 billion rows in 180 s. It had 4.5 GB reserved and a residual that ran for over 130 s, as with the quadratic key query. Whether that blocked its reads is unconfirmed. |
+
+### Bytes
+
+The links had carried 13.3 GB when the earlier trace ended, against 15.2, and 13.8 GB at the end. The last five minutes, with the power loss, took 52 MB.
+
+At 3 typical stores, 8 hours of `--templates all --rate 4000 --speed 20` took 73.1 MB at 1dfea8c0 and 73.2 MB at 4e8d94a4, in one run each. All 32,062 queries were answered, and the oracle agreed with the 213 and 212 that it compared.
+Those stores are copied whole within an hour. Stores too large for that were not measured again.

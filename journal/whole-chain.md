@@ -75,3 +75,5 @@ and 664 nodes restart at once after a power loss. One machine holds one shard, s
 
 The run repeats the layout, data and trace of the run at 69388869. `bench/distributed trace` cuts that trace again: its first 2,230 s have the same 39,101 queries by count, and the earlier file was not kept. Two bursts follow.
 The paused zone resumes at second 2260. One hub is paused half a second into the burst of second 2350, and every node loses power during that of second 2440. No tuning for this run used the `held-out` templates.
+
+[Where the time goes](where-the-time-goes.md#second-table-commit-4cfc6826-on-the-projects-held-out-workload) has the result. The run took about 470 core-hours.
