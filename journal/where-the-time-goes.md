@@ -157,3 +157,26 @@ The links had carried 13.3 GB when the earlier trace ended, against 15.2, and 13
 
 At 3 typical stores, 8 hours of `--templates all --rate 4000 --speed 20` took 73.1 MB at 1dfea8c0 and 73.2 MB at 4e8d94a4, in one run each. All 32,062 queries were answered, and the oracle agreed with the 213 and 212 that it compared.
 Those stores are copied whole within an hour. Stores too large for that were not measured again.
+
+## One shard, alternating: 1dfea8c0 and 78d1d76b
+
+Each commit ran three times, in turn, on a quiet machine of 32 cores, with 8 typical stores and a hub of 8 cores. The `varied` templates were used for tuning, with other seeds.
+No query was missed, and the oracle agreed with the 80 to 84 answers that it compared in each run.
+
+```sh
+bin/carpool bench-shard --directory shard --stores 8 --gap 15 --seed 5 --templates varied --phases cold-burst,later-bursts --skip-peer --compare 20 --max-rows 120000000 --timeout 60
+```
+
+| Runs 1, 2, 3 | 1dfea8c0 | 78d1d76b |
+| --- | --- | --- |
+| Cold p99, s | 23.2, 22.5, 17.2 | 16.8, 14.4, 18.4 |
+| Warm p99, s | 6.8, 5.3, 5.2 | 4.0, 2.4, 2.7 |
+| Warm median, s | 0.51, 0.52, 0.74 | **0.77, 0.74, 0.75** |
+| The hub's CPU time in the third burst, s | 94, 80, 85 | 38, 29, 30 |
+| In the fourth, s | 94, 86, 76 | 19, 22, 21 |
+| Planning a warm burst, summed over its windows, s | 1.8, 3.1, 4.0 | **6.8, 5.2, 6.1** |
+| Between bursts, p99, s | 0.90, 0.79, 0.64 | 0.72, 0.51, 0.48 |
+| Site links, MB | 101, 92, 87 | 86, 74, 75 |
+| The hub's resident memory, GB | 13.9, 12.7, 12.7 | 10.3, 9.4, 8.8 |
+
+The hub does a third of the work, and the p99 is halved. The median and the planning time are worse, which was not examined. Planning a fragment's held and other sites apart is the first suspect.
