@@ -1,11 +1,17 @@
-# A query fails during an outage if its keys have changed since its last run
+# A query failed during an outage if its keys had changed since its last run
 
 **Found by:** checking a record of clients' requests.
 
-**Symptom:** A recurring semi-join gets 08006 for a whole outage, although the hubs hold both of its stages at the version of its last run.
+**Symptom:** A recurring semi-join got 08006 for a whole outage, although the hubs held both of its stages at the version of its last run.
 
-**Cause:** The key query falls back to the offline site's last version, where it finds other keys. The hubs hold no fragment for those, and the query never tries the earlier version.
+**Cause:** The key query falls back to the offline site's last version, where it finds other keys. The hubs hold no fragment for those, and the query never tried the earlier version.
 
-**Open:** No fix was built. Stepping below the failed version would advance one microsecond at a time wherever the key query is readable at every version. The hub must name the version at which it has pinned both stages.
+**Fix:** The leader remembers the version of the last answer of each query that has a key query or a day query (`KeyedVersions`). If a restricted stage finds no readable version, all stages run again at that one.
 
-**Test:** `KeyQueryTest.answersDuringAnOutageAlthoughItsKeysHaveChanged` is expected to fail.
+**Open:** A new leader knows no earlier answer, so the query still fails if the leader has changed since its last run.
+
+**What failed on the way:** Three designs were rejected on paper. Stepping below the failed version would advance one microsecond at a time wherever the key query is readable at every version. A hub cannot match aggregates that differ only in their keys, since the planner rewrites shared ones, and each wrong guess costs transfers at all online sites. Running without the reduction would transfer what the reduction saves.
+
+**Cost:** Up to 100,000 entries at the leader, and a hash of the fragments for each such answer.
+
+**Test:** `KeyQueryTest.answersDuringAnOutageAlthoughItsKeysHaveChanged` fails without the fix, and the reproduction passes. `answersDuringAnOutageUnderANewLeader` is expected to fail.

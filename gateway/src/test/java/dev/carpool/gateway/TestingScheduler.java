@@ -73,6 +73,9 @@ final class TestingScheduler implements ResultReader, AutoCloseable {
     private final Database database = Database.openInMemory();
     volatile IntRanges unavailableSites = IntRanges.EMPTY;
 
+    /** The sites that have been removed since the version of the next answers. */
+    volatile IntRanges removedSites = IntRanges.EMPTY;
+
     private final ExecutorService executor = Executors.newFixedThreadPool(2);
     private final Map<String, List<List<String>>> rowsByResultId = new ConcurrentHashMap<>();
     private final AtomicLong version = new AtomicLong(1000);
@@ -197,7 +200,7 @@ final class TestingScheduler implements ResultReader, AutoCloseable {
                         : Math.max(query.minVersion(), version.incrementAndGet());
         IntRanges excludedSites = query.exclusion().isAutomatic()
                 ? unavailableSites.intersect(query.exclusion().sites())
-                : query.exclusion().sites();
+                : query.exclusion().sites().union(query.pinnedVersion() == 0 ? removedSites : IntRanges.EMPTY);
         String sql = query.explainMode() == QueryScheduler.ExplainMode.NONE
                 ? SiteExclusion.insertSites(query.compiled().residualSql(), excludedSites)
                         .replace(CompiledQuery.SNAPSHOT_VERSION_TOKEN, Long.toString(snapshotVersion))

@@ -39,6 +39,7 @@ class UnavailableSitesTest {
     @BeforeEach
     void connect() throws SQLException {
         cluster.scheduler.unavailableSites = IntRanges.of(7, 9);
+        cluster.scheduler.removedSites = IntRanges.EMPTY;
         cluster.scheduler.stalenessMs = 0;
         connection = cluster.connect(0, "");
         statement = connection.createStatement();
@@ -78,6 +79,18 @@ class UnavailableSitesTest {
         assertThatThrownBy(() -> queryText("SELECT count(*) FROM items")).hasMessageContaining("excludes sites [7, 9]");
         statement.execute("ROLLBACK");
         assertThat(queryText("SELECT excluded_sites()")).isEqualTo("{3}");
+    }
+
+    @Test
+    void transactionContinuesWithoutTheSitesThatWereRemovedSinceItsVersion() throws SQLException {
+        cluster.scheduler.removedSites = IntRanges.of(3);
+        statement.execute("BEGIN ISOLATION LEVEL REPEATABLE READ");
+
+        assertThat(statement.executeQuery("SELECT id FROM items WHERE id < 0").next())
+                .isFalse();
+        assertThat(statement.getWarnings().getMessage()).endsWith("excluded sites [3]");
+        assertThat(queryText("SELECT excluded_sites() FROM items")).isEqualTo("{3}");
+        statement.execute("CREATE TEMP TABLE saved AS SELECT id FROM items");
     }
 
     @Test

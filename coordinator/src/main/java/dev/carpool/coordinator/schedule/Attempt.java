@@ -37,6 +37,9 @@ final class Attempt {
     /** One slice for each fragment, once the filters are resolved. */
     List<Slice> slices = List.of();
 
+    /** The sites of the slices that have been removed since the version. The attempt fails if there are any. */
+    IntRanges removedSites = IntRanges.EMPTY;
+
     /** Whether a fragment or one of its filters reads a reference table. */
     boolean hasReferenceLookup;
 
@@ -122,13 +125,13 @@ final class Attempt {
 
     /** Returns whether the attempt's result is right under a later membership: its version has the same sites, and those that it reads remain. */
     boolean isValidUnder(Membership later) {
-        IntRanges removedSites = membership
+        IntRanges absentSites = membership
                 .findSites(key.version())
                 .orElse(IntRanges.EMPTY)
                 .intersect(later.getSitesAbsentSince(key.version()));
         return key.compiled().fragments().isEmpty()
                 || (later.findSites(key.version()).equals(membership.findSites(key.version()))
-                        && !removedSites.intersects(slices.isEmpty() ? IntRanges.ALL : getSites()));
+                        && !absentSites.intersects(slices.isEmpty() ? IntRanges.ALL : getSites()));
     }
 
     /** Returns the sites that the resolved slices read. */

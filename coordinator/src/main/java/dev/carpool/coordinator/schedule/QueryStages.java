@@ -40,6 +40,11 @@ final class QueryStages {
         return stages.getFirst();
     }
 
+    /** Returns the query that no keys restrict yet. */
+    CompiledQuery getInitialQuery() {
+        return initial.query();
+    }
+
     /** Returns the version of the key queries, or 0. */
     long getKeyVersion() {
         return keyVersion;

@@ -43,6 +43,7 @@ final class QueryTracker {
     private final RawRowQuota rawRowQuota;
     private final PoisonQueryDetector poisonQueryDetector;
     private final LargeResultSlots largeResultSlots = new LargeResultSlots();
+    private final KeyedVersions keyedVersions = new KeyedVersions();
     private Membership membership;
 
     QueryTracker(
@@ -247,7 +248,15 @@ final class QueryTracker {
                         failure.code().name())
                 .increment();
         LOG.debug("Attempt failed: query_id={}, failure={}", attempt.queryId, failure);
-        attempts.finish(attempt).forEach(query -> handleFailure(query, attempt.key.version(), failure, suspectCount));
+        long version = attempt.key.version();
+        for (PendingQuery query : attempts.finish(attempt)) {
+            if (query.retries.tryExcludeRemovedSites(version, attempt.removedSites)) {
+                query.stages.discardKeys();
+                startStage(query);
+            } else {
+                handleFailure(query, version, keyedVersions.addReadableVersion(query, version, failure), suspectCount);
+            }
+        }
     }
 
     /** Copies may keep arriving, so a query that can move to a readable version does not count this as an error. */
@@ -316,6 +325,7 @@ final class QueryTracker {
                 startStage(query);
             }
             case Stage.Answer _ -> {
+                keyedVersions.recordAnswer(query, attempt);
                 QueryScheduler.Completion completion =
                         answers.createCompletion(query, attempt, result, firstPage, membership);
                 finishQuery(query);

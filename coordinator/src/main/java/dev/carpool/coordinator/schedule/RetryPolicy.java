@@ -54,6 +54,9 @@ final class RetryPolicy {
 
     private IntRanges laggingSites = IntRanges.EMPTY;
 
+    /** The sites of {@link #fallbackVersion} that the query would read, but that have been removed since. */
+    private IntRanges removedSites = IntRanges.EMPTY;
+
     /** When the query stops waiting for a fresh answer; empty until a site has been unavailable. */
     private OptionalLong fallbackAtNanos = OptionalLong.empty();
 
@@ -109,13 +112,26 @@ final class RetryPolicy {
 
     /** Returns the sites that the next attempt leaves out. */
     IntRanges chooseExcludedSites(SiteOutages outages, long nowNanos) {
-        return request.exclusion().isAutomatic()
+        IntRanges requestedSites = request.exclusion().isAutomatic()
                 ? outages.getUnavailableSites()
                         .subtract(outages.getReconnectingSites(nowNanos))
                         .union(repeatedlyFailedSites)
                         .intersect(request.exclusion().sites())
                         .subtract(REFERENCE_SITE)
                 : request.exclusion().sites();
+        return requestedSites.union(removedSites);
+    }
+
+    /**
+     * Lets the next attempt leave out removed sites, as a fresh one would. Returns false unless {@code version} is a fallback, since
+     * a client that has fixed a version expects all its sites.
+     */
+    boolean tryExcludeRemovedSites(long version, IntRanges sites) {
+        if (version != fallbackVersion || removedSites.containsAll(sites)) {
+            return false;
+        }
+        removedSites = removedSites.union(sites);
+        return true;
     }
 
     /** Returns how many queries the next attempt's window may have. */
@@ -146,6 +162,7 @@ final class RetryPolicy {
         lastFailure = failure;
         boolean wasFallback = fallbackVersion != 0;
         fallbackVersion = 0;
+        removedSites = IntRanges.EMPTY;
         if (request.exclusion().isAutomatic() && !REFERENCE_SITE.containsAll(failure.unavailableSites())) {
             // Another hub may reach a site, so one failure does not exclude it unless the heartbeats agree.
             IntRanges sites = failure.unavailableSites()

@@ -285,17 +285,17 @@ final class SliceResolver {
         }
 
         private Optional<Failure> findRemovedSiteFailure(Attempt attempt) {
-            return attempt.slices.stream()
-                    .filter(Attempt::readsData)
-                    .map(slice -> slice.sites().intersect(removedSites))
-                    .filter(sites -> !sites.isEmpty())
-                    .findFirst()
-                    .map(sites -> Failure.of(
+            attempt.removedSites = removedSites.isEmpty() ? removedSites : removedSites.intersect(attempt.getSites());
+            return attempt.removedSites.isEmpty()
+                    ? Optional.empty()
+                    : Optional.of(Failure.of(
                             ErrorCode.SNAPSHOT_TOO_OLD,
                             "Snapshot too old: snapshot_version=%d covers site_ids=%s, which have been removed since"
                                     .formatted(
                                             remaining.version(),
-                                            sites.stream().boxed().toList())));
+                                            attempt.removedSites.stream()
+                                                    .boxed()
+                                                    .toList())));
         }
 
         private IntRanges applyFilters(Attempt attempt, IntRanges candidates, List<FilterCache.Entry> entries) {

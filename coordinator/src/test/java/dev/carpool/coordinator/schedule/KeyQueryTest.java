@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -120,8 +121,17 @@ class KeyQueryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "key_query_fails_during_outage", withExceptions = AssertionError.class)
     void answersDuringAnOutageAlthoughItsKeysHaveChanged() {
+        checkAnswerDuringOutage(_ -> {});
+    }
+
+    @Test
+    @ExpectedToFail(value = "key_query_fails_during_outage", withExceptions = AssertionError.class)
+    void answersDuringAnOutageUnderANewLeader() {
+        checkAnswerDuringOutage(TestingSimulation::replaceLeader);
+    }
+
+    private static void checkAnswerDuringOutage(Consumer<TestingSimulation> onOutage) {
         TestingSimulation simulation = createSimulation("full");
         Submission first = simulation.submit(createQuery("SELECT 1", "SELECT keys"), ExplainMode.NONE, 0);
         simulation.runFor(Duration.ofSeconds(30));
@@ -130,12 +140,15 @@ class KeyQueryTest {
         simulation.runFor(Duration.ofSeconds(1));
         IntRanges.range(1, TestingHubs.SITE_COUNT + 1).stream()
                 .forEach(siteId -> simulation.hubs.setSiteOffline(siteId, true));
+        onOutage.accept(simulation);
         simulation.runFor(Duration.ofSeconds(30));
 
         Submission repeated = simulation.submit(createQuery("SELECT 1", "SELECT keys"), ExplainMode.NONE, 0);
         simulation.runFor(Duration.ofMinutes(1));
 
         assertThat(repeated.outcome).isCompleted();
+        assertThat(repeated.outcome.resultNow().snapshotVersion())
+                .isEqualTo(first.outcome.resultNow().snapshotVersion());
     }
 
     @Test

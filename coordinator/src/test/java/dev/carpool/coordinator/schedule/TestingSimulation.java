@@ -94,7 +94,6 @@ final class TestingSimulation {
     /** An acknowledged query. It outlives a leader, as it does in the query log. */
     static final class Submission {
         final ScheduledQuery query;
-
         CompletableFuture<QueryOutcome> outcome;
         long term;
         long completedAtNanos;
@@ -300,8 +299,17 @@ final class TestingSimulation {
             assertThat(outcome.excludedSites().contains(SiteLink.REFERENCE_SITE_ID))
                     .isFalse();
         } else {
+            // Only an answer that an offline site holds at an older version may lack the sites that were removed since.
+            boolean isFallback = submission.query.pinnedVersion() == 0
+                    && !outcome.laggingSites().isEmpty();
+            IntRanges removedSites = isFallback
+                    ? membership
+                            .getSitesAbsentSince(answer.version())
+                            .intersect(membership.findSites(answer.version()).orElseThrow())
+                            .intersect(outcome.excludedSites())
+                    : IntRanges.EMPTY;
             assertThat(outcome.excludedSites())
-                    .isEqualTo(submission.query.exclusion().sites());
+                    .isEqualTo(submission.query.exclusion().sites().union(removedSites));
         }
         if (submission.query.explainMode() != ExplainMode.NONE
                 || submission.query.compiled().fragments().isEmpty()) {

@@ -34,7 +34,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Scenarios on virtual time, so the bounds on waits do not depend on the machine. */
 class WindowSchedulerTest {
@@ -487,17 +486,26 @@ class WindowSchedulerTest {
     }
 
     @Test
-    @ExpectedToFail(value = "site_removal_ends_offline_answers", withExceptions = AssertionError.class)
     void answersWhileASiteIsOfflineAfterTheRemovalOfAnother() {
-        runQuery(0);
+        long version = runQuery(0).snapshotVersion();
         simulation.hubs.setSiteOffline(4, true);
         simulation.runFor(Duration.ofSeconds(90));
         simulation.changeMembership(IntRanges.of(3), Set.of());
 
         Submission submission = simulation.submit("SELECT 2", Sites.ALL);
+        Submission pinned = simulation.submit(
+                TestingSimulation.createQuery("SELECT 2", Sites.ALL, "a"), ExplainMode.NONE, 0, version);
         simulation.runFor(Duration.ofMinutes(1));
 
         assertThat(submission.outcome).isCompleted();
+        assertThat(submission.outcome.resultNow().snapshotVersion()).isEqualTo(version);
+        assertThat(submission.outcome.resultNow().laggingSites()).isEqualTo(IntRanges.of(4));
+        assertThat(submission.outcome.resultNow().excludedSites()).isEqualTo(IntRanges.of(3));
+        assertThat(pinned.getError()).hasMessageContaining("site_ids=[3], which have been removed since");
+
+        simulation.hubs.setSiteOffline(4, false);
+        simulation.runFor(Duration.ofSeconds(10));
+        assertThat(runQuery(0).excludedSites()).isEqualTo(IntRanges.EMPTY);
     }
 
     @Test

@@ -187,7 +187,7 @@ final class ClusterQueries {
             case Outcome.Failed failure -> throw new CarpoolException(failure.code(), failure.message());
             case Outcome.Cancelled _ -> throw createCancellation();
             case Outcome.Succeeded success
-            when snapshotPolicy.hidesExcludedSites(success.answer(), description) ->
+            when snapshotPolicy.hidesExcludedSites(success.answer(), exclusion, description) ->
                 runQuery(sql, arguments, snapshotPolicy.chooseNoExclusion(), description, isRepeated);
             case Outcome.Succeeded success -> {
                 long reportedMs = success.answer().stalenessMs();
@@ -199,7 +199,12 @@ final class ClusterQueries {
                     yield runQuery(sql, arguments, exclusion, description, true);
                 }
                 Result result = createResult(
-                        finished, success, ageMs, Objects.requireNonNull(admittedResolution.get()), description);
+                        finished,
+                        success,
+                        exclusion,
+                        ageMs,
+                        Objects.requireNonNull(admittedResolution.get()),
+                        description);
                 warnings.addAll(result.notices());
                 yield new Result(result.fields(), result.rows(), result.tag(), warnings);
             }
@@ -325,6 +330,7 @@ final class ClusterQueries {
     private Result createResult(
             QueryRecord.Finished query,
             Outcome.Succeeded success,
+            SiteExclusion exclusion,
             long ageMs,
             Namespaces.Resolution resolution,
             Supplier<QueryDescription> description) {
@@ -350,7 +356,12 @@ final class ClusterQueries {
                             answer.excludedSites().stream().boxed().toList());
         }
         if (!isPast) {
-            transaction.recordSnapshot(answer.snapshotVersion(), answer.excludedSites(), ageMs, resolution.namespace());
+            transaction.recordSnapshot(
+                    answer.snapshotVersion(),
+                    answer.excludedSites(),
+                    exclusion.isAutomatic(),
+                    ageMs,
+                    resolution.namespace());
             transaction.getRelations().recordReads(resolution, answer.snapshotVersion());
         }
         settings.setReadOnlyValue("carpool.snapshot_version", Long.toString(answer.snapshotVersion()));

@@ -22,6 +22,7 @@ final class SessionTransaction {
     private long firstSnapshotVersion;
     private long firstSnapshotAtNanos;
     private IntRanges firstExcludedSites = IntRanges.EMPTY;
+    private boolean isFirstExclusionRequested;
 
     SessionTransaction(SessionSettings settings, SessionRelations relations, NamedObjects<Portal> portals) {
         this.portals = portals;
@@ -92,6 +93,11 @@ final class SessionTransaction {
         return getPinnedVersion() == 0 ? IntRanges.EMPTY : firstExcludedSites;
     }
 
+    /** Returns whether that snapshot leaves out unavailable sites, and not only sites that have been removed since its version. */
+    boolean isPinnedSnapshotPartial() {
+        return isFirstExclusionRequested && !getPinnedExcludedSites().isEmpty();
+    }
+
     /** Returns the age of the snapshot of {@link #getPinnedVersion}. */
     OptionalLong findPinnedAgeMs() {
         return getPinnedVersion() == 0
@@ -99,11 +105,13 @@ final class SessionTransaction {
                 : OptionalLong.of(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - firstSnapshotAtNanos));
     }
 
-    void recordSnapshot(long version, IntRanges excludedSites, long ageMs, Namespace namespace) {
+    void recordSnapshot(
+            long version, IntRanges excludedSites, boolean isExclusionRequested, long ageMs, Namespace namespace) {
         if (firstSnapshotVersion == 0) {
             firstSnapshotAtNanos = System.nanoTime() - TimeUnit.MILLISECONDS.toNanos(ageMs);
             firstSnapshotVersion = version;
             firstExcludedSites = excludedSites;
+            isFirstExclusionRequested = isExclusionRequested;
             if (relations.isRepeatableRead()) {
                 relations.setSnapshotVersion(version, namespace);
             }

@@ -4,7 +4,6 @@ import dev.carpool.coordinator.log.Outcome;
 import dev.carpool.coordinator.schedule.QueryScheduler.QueryOutcome;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
-import dev.carpool.core.IntRanges;
 import dev.carpool.core.query.SiteExclusion;
 import dev.carpool.sql.QueryDescription;
 import java.util.function.Supplier;
@@ -28,18 +27,18 @@ record SnapshotPolicy(SessionSettings settings, SessionTransaction transaction) 
         if (transaction.getPinnedVersion() == 0 || getAsOfVersion() != 0) {
             return !isSaved && allowsExclusion(description) ? SiteExclusion.UNAVAILABLE : SiteExclusion.NONE;
         }
-        IntRanges sites = transaction.getPinnedExcludedSites();
-        if (!sites.isEmpty()
+        if (transaction.isPinnedSnapshotPartial()
                 && (isSaved || !allowsExclusion(description))
                 && !description.get().inputs().isEmpty()) {
             throw createPinnedError(isSaved);
         }
-        return SiteExclusion.ofSites(sites);
+        return SiteExclusion.ofSites(transaction.getPinnedExcludedSites());
     }
 
     /** Returns whether the user's defaults left out sites from an answer that has no row to show them. */
-    boolean hidesExcludedSites(QueryOutcome answer, Supplier<QueryDescription> description) {
+    boolean hidesExcludedSites(QueryOutcome answer, SiteExclusion exclusion, Supplier<QueryDescription> description) {
         return !answer.excludedSites().isEmpty()
+                && (exclusion.isAutomatic() || transaction.isPinnedSnapshotPartial())
                 && answer.result().rowCount() == 0
                 && settings.isUserDefault(UNAVAILABLE_SITES)
                 && !description.get().inputs().isEmpty();
@@ -47,7 +46,7 @@ record SnapshotPolicy(SessionSettings settings, SessionTransaction transaction) 
 
     /** Throws if the transaction's snapshot leaves out sites. */
     SiteExclusion chooseNoExclusion() {
-        if (!transaction.getPinnedExcludedSites().isEmpty() && getAsOfVersion() == 0) {
+        if (transaction.isPinnedSnapshotPartial() && getAsOfVersion() == 0) {
             throw createPinnedError(false);
         }
         return SiteExclusion.NONE;
