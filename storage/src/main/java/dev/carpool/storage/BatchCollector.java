@@ -20,6 +20,9 @@ final class BatchCollector {
     /** A row is on the heap several times while it is converted and encoded. */
     private static final long MAX_ROW_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
+    /** The size of a batch's values of fixed width, at which a batch of many columns ends early. */
+    private static final long MAX_VALUE_BYTES = 16 << 20;
+
     private final List<VectorLayout> layouts;
     private final int batchRowCount;
     private final Consumer<ColumnBatch> consumer;
@@ -28,9 +31,9 @@ final class BatchCollector {
 
     BatchCollector(List<VectorLayout> layouts, int batchRowCount, Consumer<ColumnBatch> consumer) {
         this.layouts = layouts;
-        this.batchRowCount = batchRowCount;
+        this.batchRowCount = (int) Math.min(batchRowCount, MAX_VALUE_BYTES / Long.BYTES / Math.max(1, layouts.size()));
         this.consumer = consumer;
-        builders = layouts.stream().map(VectorBuilder::new).toList();
+        builders = createBuilders();
     }
 
     static void checkRowBytes(long byteCount) {
@@ -69,10 +72,16 @@ final class BatchCollector {
         if (rowCount > 0) {
             ColumnBatch batch = new ColumnBatch(
                     rowCount, builders.stream().map(VectorBuilder::build).toList());
-            builders = layouts.stream().map(VectorBuilder::new).toList();
+            builders = createBuilders();
             rowCount = 0;
             consumer.accept(batch);
         }
+    }
+
+    private List<VectorBuilder> createBuilders() {
+        return layouts.stream()
+                .map(layout -> new VectorBuilder(layout, batchRowCount))
+                .toList();
     }
 
     private void splitVectors(DuckDBDataChunkReader vectors, long[] rowBytes) {

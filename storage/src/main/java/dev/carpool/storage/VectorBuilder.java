@@ -13,13 +13,16 @@ import org.jspecify.annotations.Nullable;
 /** Collects DuckDB vectors into one column of a batch. Decimals switch to unscaled text once one exceeds 64 bits. */
 final class VectorBuilder {
     private final VectorLayout layout;
+    private final int expectedRowCount;
     private final BitSet nulls = new BitSet();
     private long[] values = {};
     private @Nullable List<@Nullable String> texts;
     private int size;
     private long textLength;
 
-    VectorBuilder(VectorLayout layout) {
+    /** The buffer grows past expectedRowCount only by the rows that are appended. */
+    VectorBuilder(VectorLayout layout, int expectedRowCount) {
+        this.expectedRowCount = expectedRowCount;
         this.layout = layout;
         this.texts = layout.isText() ? new ArrayList<>() : null;
     }
@@ -58,7 +61,7 @@ final class VectorBuilder {
             }
             return new ColumnVector.Texts(texts);
         }
-        VectorBuilder builder = new VectorBuilder(layout);
+        VectorBuilder builder = new VectorBuilder(layout, end);
         builder.append(vector, end);
         return builder.build().selectRows(IntStream.range(start, end).toArray());
     }
@@ -76,7 +79,7 @@ final class VectorBuilder {
     /** Returns the number of rows appended, which stops before the first value that exceeds 64 bits. */
     private int appendLongs(DuckDBReadableVector vector, int rowCount) {
         if (size + rowCount > values.length) {
-            values = Arrays.copyOf(values, Math.max(size + rowCount, 8 * values.length));
+            values = Arrays.copyOf(values, Math.max(size + rowCount, Math.min(expectedRowCount, 8 * values.length)));
         }
         ByteBuffer data = VectorLayout.getData(vector);
         int fittingCount = layout.width() == VectorLayout.WIDE ? countFittingRows(vector, data, rowCount) : rowCount;

@@ -17,6 +17,7 @@ import dev.carpool.transport.codec.Compression;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -275,6 +276,18 @@ class ChunkIoTest {
                             connection, sql, List.of(SqlType.BIGINT), 2048, _ -> LockSupport.parkNanos(100_000)))
                     .hasMessageContaining("late failure");
         }
+    }
+
+    @Test
+    void aBatchOfManyColumnsHasFewerRows() throws SQLException {
+        int columnCount = 200;
+        long rowCount = ChunkIo.exportBatches(
+                connection,
+                "SELECT i" + ", i".repeat(columnCount - 1) + " FROM range(30000) t(i)",
+                Collections.nCopies(columnCount, SqlType.BIGINT),
+                batch -> assertThat(batch.getDecodedBytes()).isLessThan(20 << 20));
+
+        assertThat(rowCount).isEqualTo(30_000);
     }
 
     @Test

@@ -21,7 +21,15 @@ public final class HubStoreSettings {
     public static final Setting<Duration> RETENTION_SUBSCRIPTION_TIMEOUT =
             GROUP.define("retention.subscription_timeout_s", ofSeconds(0), "600");
     public static final Setting<Integer> RETENTION_WORKER_COUNT = GROUP.define(
-            "retention.worker_count", ofInteger(1, 1024), "cores, 2 to 16", _ -> Math.clamp(getCoreCount(), 2, 16));
+            "retention.worker_count",
+            ofInteger(1, 1024),
+            "cores, up to one for each 128 MiB of heap, from 2 to 16",
+            _ -> computeWorkerCount(getCoreCount(), SettingGroup.getHeapMib()));
 
     private HubStoreSettings() {}
+
+    /** A worker's batches and hash tables take some tens of MiB that the memory pool does not count. */
+    static int computeWorkerCount(int coreCount, long heapMib) {
+        return Math.clamp(Math.min(coreCount, heapMib / 128), 2, 16);
+    }
 }

@@ -148,11 +148,13 @@ public final class FragmentEvaluator implements AutoCloseable {
                     Settings.EMPTY.get(HubComputeSettings.HUB_AGGREGATE_REPEAT_COUNT));
         }
 
-        /** Returns a hub's options, and sets the memory limit of its database. */
+        /** Returns a hub's options, and sets the memory limit of its database. Chunks cannot spill, so the heap also limits them. */
         static Options from(Settings settings, Database database) {
             return new Options(
                     settings.get(PlannerSettings.SHARING) == SharingMode.FULL,
-                    settings.get(HubComputeSettings.HUB_MAX_FRAGMENT_MIB),
+                    Math.min(
+                            settings.get(HubComputeSettings.HUB_MAX_FRAGMENT_MIB),
+                            (Runtime.getRuntime().maxMemory() >> 20) / 2),
                     DatabaseMemory.from(settings).createGuard(database),
                     settings.get(HubComputeSettings.HUB_AGGREGATE_REPEAT_COUNT));
         }
@@ -202,7 +204,7 @@ public final class FragmentEvaluator implements AutoCloseable {
      * call it on a virtual thread. It throws CancellationException once isCancelled is true.
      */
     public List<byte[]> evaluate(Request request, BooleanSupplier isCancelled) {
-        return evaluate(request, FragmentUse.ALL_ROWS, new RequestTasks(workers, isCancelled, maxResultMib));
+        return evaluate(request, FragmentUse.ALL_ROWS, isCancelled);
     }
 
     List<byte[]> evaluate(Request request, FragmentUse use, RequestTasks tasks) {
@@ -266,7 +268,11 @@ public final class FragmentEvaluator implements AutoCloseable {
      * hold {@link GroupedValues} instead of aggregate rows.
      */
     public List<byte[]> evaluate(Request request, FragmentUse use, BooleanSupplier isCancelled) {
-        return evaluate(request, use, new RequestTasks(workers, isCancelled, maxResultMib));
+        return ResultMemory.runEvaluation(
+                memory,
+                maxResultMib << 20,
+                resultMemory ->
+                        evaluate(request, use, new RequestTasks(workers, isCancelled, resultMemory, maxResultMib)));
     }
 
     private @Nullable List<byte[]> findDistinctValues(Request request, FragmentUse use, RequestTasks tasks) {

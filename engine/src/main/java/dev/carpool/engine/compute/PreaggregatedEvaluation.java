@@ -41,7 +41,7 @@ record PreaggregatedEvaluation(
     /** With fewer rows for each group, hashing them costs more than DuckDB saves. */
     private static final int MIN_ROWS_PER_GROUP = 4;
 
-    /** Bounds the chunks, which no pool accounts for. */
+    /** Bounds the chunks, to which the limit of a fragment does not apply. */
     private static final long MAX_GROUP_COUNT = Runtime.getRuntime().maxMemory() / 1024;
 
     /**

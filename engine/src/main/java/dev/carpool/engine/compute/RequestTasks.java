@@ -30,6 +30,7 @@ public final class RequestTasks {
 
     private final WorkerPool workers;
     private final BooleanSupplier isCancelled;
+    private final ResultMemory resultMemory;
     private final long maxResultMib;
     private final long maxPartialRowCount;
     private final AtomicLong workerNanos = new AtomicLong();
@@ -39,11 +40,17 @@ public final class RequestTasks {
 
     private volatile CostHistory.@Nullable Prediction prediction;
 
-    RequestTasks(WorkerPool workers, BooleanSupplier isCancelled, long maxResultMib) {
-        this(workers, isCancelled, maxResultMib, Long.MAX_VALUE);
+    RequestTasks(WorkerPool workers, BooleanSupplier isCancelled, ResultMemory resultMemory, long maxResultMib) {
+        this(workers, isCancelled, resultMemory, maxResultMib, Long.MAX_VALUE);
     }
 
-    private RequestTasks(WorkerPool workers, BooleanSupplier isCancelled, long maxResultMib, long maxPartialRowCount) {
+    private RequestTasks(
+            WorkerPool workers,
+            BooleanSupplier isCancelled,
+            ResultMemory resultMemory,
+            long maxResultMib,
+            long maxPartialRowCount) {
+        this.resultMemory = resultMemory;
         this.maxPartialRowCount = maxPartialRowCount;
         this.workers = workers;
         this.isCancelled = isCancelled;
@@ -55,10 +62,14 @@ public final class RequestTasks {
      * UnsupportedAggregationException} once its scans have yielded more than maxPartialRowCount aggregate rows.
      */
     List<byte[]> computeIntermediate(long maxPartialRowCount, Function<RequestTasks, List<byte[]>> evaluation) {
-        RequestTasks tasks = new RequestTasks(workers, isCancelled, Integer.MAX_VALUE, maxPartialRowCount);
+        RequestTasks tasks =
+                new RequestTasks(workers, isCancelled, resultMemory, Integer.MAX_VALUE, maxPartialRowCount);
         tasks.prediction = prediction;
         try {
             return evaluation.apply(tasks);
+        } catch (UnsupportedAggregationException e) {
+            tasks.restart();
+            throw e;
         } finally {
             workerNanos.addAndGet(tasks.getWorkerNanos());
         }
@@ -112,7 +123,7 @@ public final class RequestTasks {
     /** Forgets the failure and the chunks of an attempt whose tasks have all ended. */
     void restart() {
         failure.set(null);
-        resultBytes.set(0);
+        resultMemory.subtractBytes(resultBytes.getAndSet(0));
     }
 
     /** Returns the number of tasks among which the request's predicted CPU time must be divided, at least 1. */
@@ -146,8 +157,10 @@ public final class RequestTasks {
         if (resultBytes.addAndGet(chunk.length) > maxResultMib << 20) {
             throw new CarpoolException(
                     ErrorCode.PROGRAM_LIMIT_EXCEEDED,
-                    "A fragment exceeds hub.max_fragment_mib=%d; add a filter or an aggregate".formatted(maxResultMib));
+                    "A fragment exceeds %d MiB, the lesser of hub.max_fragment_mib and half of the hub's heap; add a filter or an aggregate"
+                            .formatted(maxResultMib));
         }
+        resultMemory.addBytes(chunk.length);
         return chunk;
     }
 

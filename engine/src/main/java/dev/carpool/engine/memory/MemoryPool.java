@@ -49,6 +49,12 @@ public final class MemoryPool {
         FRAGMENT,
         /** A transfer from a site or from another hub. */
         DOWNLOAD,
+        /** The codec's models of a column transfer that no query awaits. */
+        BACKGROUND_DECODING,
+        /** The codec's models of a column transfer that a query awaits. */
+        DECODING,
+        /** The chunks of a large fragment, while it is evaluated. */
+        RESULT,
         /** The hash tables and buffers of a scan. */
         SCAN
     }
@@ -79,6 +85,17 @@ public final class MemoryPool {
         /** Replaces an estimate by the actual size. It never waits, so it can overdraw the pool, which delays later requests. */
         public void resize(long newByteCount) {
             update(newByteCount, false);
+        }
+
+        /** Like {@link #resize}, unless the new size would exceed a limit beside the purpose's other reservations. */
+        public boolean tryResize(long newByteCount) {
+            synchronized (MemoryPool.this) {
+                if (usage.reservationCount > 1 && !fitsLimits(usage, newByteCount - byteCount)) {
+                    return false;
+                }
+            }
+            resize(newByteCount);
+            return true;
         }
 
         @Override
@@ -150,6 +167,16 @@ public final class MemoryPool {
         return reservation;
     }
 
+    /** Counts memory that is already in use for a purpose, whose later requests may wait until it is released. */
+    public Reservation account(Purpose purpose, long byteCount) {
+        Reservation reservation;
+        synchronized (this) {
+            reservation = createReservation(getUsage(purpose), null, byteCount);
+        }
+        caches.rebalance();
+        return reservation;
+    }
+
     /** Returns a reservation if {@link #reserve} would not wait. */
     public Optional<Reservation> tryReserve(Purpose purpose, long byteCount) {
         Reservation reservation;
@@ -209,8 +236,12 @@ public final class MemoryPool {
 
     @GuardedBy("this")
     private boolean canGrant(Usage usage, long byteCount) {
-        return usage.reservationCount == 0
-                || (byteCount <= capacityBytes - reservedBytes && byteCount <= capacityBytes / 2 - usage.byteCount);
+        return usage.reservationCount == 0 || fitsLimits(usage, byteCount);
+    }
+
+    @GuardedBy("this")
+    private boolean fitsLimits(Usage usage, long addedBytes) {
+        return addedBytes <= capacityBytes - reservedBytes && addedBytes <= capacityBytes / 2 - usage.byteCount;
     }
 
     @GuardedBy("this")

@@ -334,7 +334,8 @@ public final class TestingEvaluatorBenchmark {
     private Answer runRead(Read read, Request request, long submitNanos) {
         CostMeter meter = WorkOwner.getCurrent().meter();
         countsByRead.put(meter, new ConcurrentHashMap<>());
-        RequestTasks tasks = new RequestTasks(workers, () -> false, Integer.MAX_VALUE);
+        RequestTasks tasks = new RequestTasks(
+                workers, () -> false, new ResultMemory(new MemoryPool(Long.MAX_VALUE / 4), 0), Integer.MAX_VALUE);
         List<byte[]> chunks = evaluator.evaluate(
                 request,
                 getOption("is_sole_hub", 1) == 1 ? read.use() : read.use().toPartial(),

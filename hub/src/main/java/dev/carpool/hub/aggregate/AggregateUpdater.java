@@ -29,7 +29,6 @@ import dev.carpool.storage.segment.Segment;
 import dev.carpool.storage.segment.SegmentWriter;
 import dev.carpool.transport.codec.ChunkCodec;
 import dev.carpool.transport.codec.ColumnBatch;
-import dev.carpool.transport.protocol.SiteReply;
 import io.micrometer.core.instrument.Metrics;
 import java.util.List;
 import java.util.Objects;
@@ -231,9 +230,7 @@ final class AggregateUpdater {
         if (diff != null && exceedsMergeMemory(diff.source(), rowCount)) {
             return fetchAggregateRows(site, state, update, null, miss);
         }
-        try (MemoryPool.Reservation _ = byteCount <= SiteReply.SEGMENT_BYTES
-                ? null
-                : evaluator.getMemory().account(byteCount)) {
+        try (MemoryPool.Reservation _ = TransferDecoding.accountPayload(evaluator.getMemory(), byteCount)) {
             return Optional.of(limitRows(
                     diff == null ? null : diff.source(),
                     rowCount,

@@ -330,16 +330,17 @@ final class ColumnFetcher {
         Metrics.counter("carpool.store.updates", "route", "Columns").increment();
         site.observeIncarnation(transfer.incarnation());
         if (transfer.incarnation() == state.incarnation()) {
-            long rowCount;
-            try (MemoryPool.Reservation _ = TransferDecoding.accountColumns(memory, byteCount)) {
-                rowCount = addSegments(
-                        state,
-                        request,
-                        ranges,
-                        new ColumnTransferDecoder(
-                                database, catalog.getTable(request.table()), request, models, transfer.chunks()),
-                        firstWaiter);
-            }
+            long rowCount = TransferDecoding.decodeColumns(
+                    memory,
+                    byteCount,
+                    firstWaiter,
+                    () -> addSegments(
+                            state,
+                            request,
+                            ranges,
+                            new ColumnTransferDecoder(
+                                    database, catalog.getTable(request.table()), request, models, transfer.chunks()),
+                            firstWaiter));
             TableReplica replica = site.getState().getTable(request.table());
             if (!replica.getHeldDates(replica.getLog().startVersions().keySet()).equals(IntRanges.ALL)) {
                 modelCache.putModels(key, models);

@@ -2,8 +2,12 @@ package dev.carpool.hub.store;
 
 import dev.carpool.engine.memory.DecodingLimiter;
 import dev.carpool.engine.memory.MemoryPool;
+import dev.carpool.engine.memory.MemoryPool.Purpose;
 import dev.carpool.storage.segment.SegmentWriter;
+import dev.carpool.transport.protocol.SiteReply;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Bounds the rows of all sites' transfers that are being turned into segments at one time. */
 public final class TransferDecoding {
@@ -23,9 +27,37 @@ public final class TransferDecoding {
 
     private TransferDecoding() {}
 
-    /** Counts a column transfer and its codec's models while it is decoded, so that caches shrink and further downloads wait. */
-    static MemoryPool.Reservation accountColumns(MemoryPool memory, long byteCount) {
-        return memory.account(byteCount + Math.min(MAX_MODEL_BYTES, MODEL_BYTES_PER_PAYLOAD_BYTE * byteCount));
+    /** Counts a payload as a download until it is decoded, so that downloads cannot outrun their decoding. Returns null for a small one. */
+    public static MemoryPool.@Nullable Reservation accountPayload(MemoryPool memory, long byteCount) {
+        return byteCount <= SiteReply.SEGMENT_BYTES ? null : memory.account(Purpose.DOWNLOAD, byteCount);
+    }
+
+    /**
+     * Blocks until the codec's models of a column transfer fit, and then decodes it. A background transfer can pause for
+     * a whole burst, so none that a query awaits, and no download, waits for its memory alone.
+     *
+     * @param firstWaiter completes when a query starts to wait for the transfer
+     */
+    static <T> T decodeColumns(MemoryPool memory, long byteCount, CompletableFuture<?> firstWaiter, Supplier<T> work) {
+        try (MemoryPool.Reservation _ =
+                        firstWaiter.isDone() ? accountPayload(memory, byteCount) : memory.account(byteCount);
+                MemoryPool.Reservation _ = reserveModels(
+                        memory, Math.min(MAX_MODEL_BYTES, MODEL_BYTES_PER_PAYLOAD_BYTE * byteCount), firstWaiter)) {
+            return work.get();
+        }
+    }
+
+    private static MemoryPool.Reservation reserveModels(
+            MemoryPool memory, long modelBytes, CompletableFuture<?> firstWaiter) {
+        if (!firstWaiter.isDone()) {
+            CompletableFuture<MemoryPool.Reservation> request =
+                    memory.reserveAsync(Purpose.BACKGROUND_DECODING, modelBytes);
+            CompletableFuture.anyOf(request, firstWaiter).join();
+            if (!request.cancel(false)) {
+                return request.join();
+            }
+        }
+        return memory.reserve(Purpose.DECODING, modelBytes);
     }
 
     /** Blocks until a block of the rows fits. Call it on a virtual thread, with work that runs on a CPU worker. */
