@@ -6,7 +6,6 @@ import dev.carpool.coordinator.CoordinatorPeers;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ChecksummedJson;
 import dev.carpool.core.DurableFiles;
-import dev.carpool.core.ErrorCode;
 import dev.carpool.transport.PeriodicTasks;
 import dev.carpool.transport.rpc.MethodId;
 import dev.carpool.transport.rpc.Priority;
@@ -37,11 +36,10 @@ final class HistoryRepair implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HistoryRepair.class);
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
     private static final long STEP_INTERVAL_MS = 100;
-    private static final int BATCH_SIZE = 4000;
 
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("history-repair").factory());
-    private final RpcMethod<Period, Batch> copyMethod;
+    private final RpcMethod<RecordCursor, RecordCursor.Batch> copyMethod;
     private final RecordLog records;
     private final Path file;
     private final CoordinatorPeers peers;
@@ -61,24 +59,25 @@ final class HistoryRepair implements AutoCloseable {
         }
     }
 
-    /** The newest records of a period, and the part of the period that may have more. */
-    record Batch(List<JsonNode> records, Period remaining) {}
+    private record Gap(Period period, Map<String, RecordCursor> remainingByPeer) {
+        RecordCursor getRemaining(String peer) {
+            return remainingByPeer.getOrDefault(peer, new RecordCursor(period));
+        }
 
-    private record Gap(Period period, Map<String, Period> remainingByPeer) {
         boolean isCopiedFrom(String peer) {
-            return remainingByPeer.getOrDefault(peer, period).isEmpty();
+            return getRemaining(peer).period().isEmpty();
         }
     }
 
     HistoryRepair(RecordLog records, MethodId methodId, Path file, CoordinatorPeers peers) {
-        copyMethod = new RpcMethod<>(methodId, Period.class, Batch.class, Priority.BULK);
+        copyMethod = new RpcMethod<>(methodId, RecordCursor.class, RecordCursor.Batch.class, Priority.BULK);
         this.records = records;
         this.file = file;
         this.peers = peers;
         if (Files.exists(file)) {
             gap = new Gap(readPeriod(file), new ConcurrentHashMap<>());
         }
-        peers.getHandlers().register(copyMethod, (period, _) -> readBatch(period));
+        peers.getHandlers().register(copyMethod, (cursor, _) -> records.readBatch(cursor));
         PeriodicTasks.scheduleTask(timer, this::copyGap, STEP_INTERVAL_MS, STEP_INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
 
@@ -170,12 +169,12 @@ final class HistoryRepair implements AutoCloseable {
 
     private void copyFromPeer(String peer, Gap current) throws InterruptedException {
         try {
-            Period period = current.remainingByPeer.getOrDefault(peer, current.period);
-            while (!period.isEmpty()) {
-                Batch batch = CarpoolException.joinOrThrow(peers.call(peer, copyMethod, period, TIMEOUT));
-                addMissingRecords(batch.records);
-                period = batch.remaining;
-                current.remainingByPeer.put(peer, period);
+            RecordCursor cursor = current.getRemaining(peer);
+            while (!cursor.period().isEmpty()) {
+                RecordCursor.Batch batch = CarpoolException.joinOrThrow(peers.call(peer, copyMethod, cursor, TIMEOUT));
+                addMissingRecords(cursor, batch.records());
+                cursor = batch.remaining();
+                current.remainingByPeer.put(peer, cursor);
             }
         } catch (RuntimeException e) {
             LOG.debug("Cannot copy the records of {} from {}; retrying", file, peer, e);
@@ -183,46 +182,17 @@ final class HistoryRepair implements AutoCloseable {
     }
 
     /** A search returns a repeated record once, so the comparison only saves disk space. */
-    private void addMissingRecords(List<JsonNode> copies) throws InterruptedException {
+    private void addMissingRecords(RecordCursor cursor, List<JsonNode> copies) throws InterruptedException {
         if (copies.isEmpty()) {
             return;
         }
         Period period = new Period(RecordFiles.getTimeMs(copies.getLast()), RecordFiles.getTimeMs(copies.getFirst()));
-        Set<String> ownRecords =
-                readBatch(period).records.stream().map(JsonNode::toString).collect(Collectors.toSet());
+        Set<String> ownRecords = records.readBatch(new RecordCursor(period, cursor.lastRecords())).records().stream()
+                .map(JsonNode::toString)
+                .collect(Collectors.toSet());
         copies.stream()
                 .filter(copy -> !ownRecords.contains(copy.toString()))
                 .forEach(copy -> records.addRecord(copy, RecordFiles.getTimeMs(copy), 1));
         records.synchronizeFiles();
-    }
-
-    /** Reads from the latest hour of the period that has a file. */
-    private Batch readBatch(Period period) throws InterruptedException {
-        records.synchronizeFiles();
-        long hourMs = records.findLatestHourMs(period.toMs).orElse(-RecordFiles.HOUR_MS);
-        Period hour =
-                new Period(Math.max(period.fromMs, hourMs), Math.min(period.toMs, hourMs + RecordFiles.HOUR_MS - 1));
-        if (hour.isEmpty()) {
-            return new Batch(List.of(), hour);
-        }
-        for (int limit = BATCH_SIZE; ; limit = Math.ceilDiv(limit, 8)) {
-            try {
-                return readBatch(period, hour, limit);
-            } catch (CarpoolException e) {
-                if (e.getCode() != ErrorCode.PROGRAM_LIMIT_EXCEEDED || limit == 1) {
-                    throw e;
-                }
-            }
-        }
-    }
-
-    private Batch readBatch(Period period, Period hour, int limit) throws InterruptedException {
-        List<JsonNode> found =
-                records.findLocalRecords(new RecordFilter(hour.fromMs, hour.toMs, 0, Long.MAX_VALUE, Map.of(), limit));
-        // A full batch can end within a millisecond, so the next one repeats that millisecond.
-        long nextToMs = found.size() < limit
-                ? hour.fromMs - 1
-                : Math.min(RecordFiles.getTimeMs(found.getLast()), hour.toMs - 1);
-        return new Batch(found, new Period(period.fromMs, nextToMs));
     }
 }

@@ -126,12 +126,16 @@ final class RecordFiles {
 
     /** Returns the newest records that match, newest first. It throws PROGRAM_LIMIT_EXCEEDED if they are too large. */
     List<JsonNode> findRecords(RecordFilter filter) {
+        return findRecords(filter, _ -> true);
+    }
+
+    List<JsonNode> findRecords(RecordFilter filter, Predicate<JsonNode> condition) {
         NewestRecords found = new NewestRecords(filter.limit());
         Predicate<String> lineFilter = filter.createLineFilter();
         for (long hour = filter.toMs() / HOUR_MS; hour >= filter.fromMs() / HOUR_MS && !found.isFull(); hour--) {
             readLines(getFile(hour * HOUR_MS), line -> {
                 JsonNode record = lineFilter.test(line) ? parseLine(line) : Json.MAPPER.missingNode();
-                if (record.isObject() && filter.matches(record)) {
+                if (record.isObject() && filter.matches(record) && condition.test(record)) {
                     found.addRecord(record);
                 }
             });

@@ -32,6 +32,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -193,11 +194,21 @@ public final class RecordLog implements AutoCloseable {
         }
     }
 
-    List<JsonNode> findLocalRecords(RecordFilter filter) throws InterruptedException {
+    private List<JsonNode> findLocalRecords(RecordFilter filter) throws InterruptedException {
+        return searchFiles(() -> files.findRecords(filter));
+    }
+
+    /** Returns only durable records. */
+    RecordCursor.Batch readBatch(RecordCursor cursor) throws InterruptedException {
+        synchronizeFiles();
+        return searchFiles(() -> cursor.readBatch(files));
+    }
+
+    private <T> T searchFiles(Supplier<T> search) throws InterruptedException {
         acquirePermit(searchPermits);
         try {
             CompletableFuture.runAsync(this::writeQueued, writer).join();
-            return files.findRecords(filter);
+            return search.get();
         } finally {
             searchPermits.release();
         }

@@ -68,6 +68,26 @@ class RecordFilesTest {
     }
 
     @Test
+    void cursorReadsEveryRecordOfACrowdedMillisecond() throws IOException {
+        RecordFiles files = new RecordFiles(directory, 1 << 30);
+        List<JsonNode> records = new ArrayList<>(createRecords(1, HOUR_MS));
+        for (int id = 1; id <= 9000; id++) {
+            records.add(Json.MAPPER.createObjectNode().put("time_ms", 2).put("query_id", Integer.toString(id)));
+        }
+        files.append(records, false);
+
+        List<String> copies = new ArrayList<>();
+        RecordCursor cursor = new RecordCursor(new HistoryRepair.Period(0, Long.MAX_VALUE));
+        while (!cursor.period().isEmpty()) {
+            RecordCursor.Batch batch = cursor.readBatch(files);
+            batch.records().forEach(record -> copies.add(record.toString()));
+            cursor = Json.MAPPER.readValue(Json.toText(batch.remaining()), RecordCursor.class);
+        }
+
+        assertThat(copies).hasSameSizeAs(records).doesNotHaveDuplicates();
+    }
+
+    @Test
     void oldestHoursExpireBeyondTheSizeLimit() throws IOException {
         RecordFiles files = new RecordFiles(directory, 30);
         files.append(createRecords(0, HOUR_MS, 2 * HOUR_MS), false);

@@ -1,0 +1,56 @@
+package dev.carpool.coordinator.audit;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.carpool.coordinator.audit.HistoryRepair.Period;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The records of a period that a copy has yet to read, newest first.
+ *
+ * @param lastRecords empty, or the last record that was read. Any number of records may share its millisecond.
+ */
+record RecordCursor(Period period, List<JsonNode> lastRecords) {
+    private static final int BATCH_SIZE = 4000;
+
+    /** The next records, and those that follow them. */
+    record Batch(List<JsonNode> records, RecordCursor remaining) {}
+
+    RecordCursor(Period period) {
+        this(period, List.of());
+    }
+
+    /** Reads from the latest hour of the period that has a file. */
+    Batch readBatch(RecordFiles files) {
+        long hourMs = files.findLatestHourMs(period.toMs()).orElse(-RecordFiles.HOUR_MS);
+        Period hour = new Period(
+                Math.max(period.fromMs(), hourMs), Math.min(period.toMs(), hourMs + RecordFiles.HOUR_MS - 1));
+        if (hour.isEmpty()) {
+            return new Batch(List.of(), new RecordCursor(hour));
+        }
+        for (int limit = BATCH_SIZE; ; limit = Math.ceilDiv(limit, 8)) {
+            try {
+                return readBatch(files, hour, limit);
+            } catch (CarpoolException e) {
+                if (e.getCode() != ErrorCode.PROGRAM_LIMIT_EXCEEDED || limit == 1) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private Batch readBatch(RecordFiles files, Period hour, int limit) {
+        List<JsonNode> found = files.findRecords(
+                new RecordFilter(hour.fromMs(), hour.toMs(), 0, Long.MAX_VALUE, Map.of(), limit),
+                record -> lastRecords.stream().allMatch(last -> RecordFilter.NEWEST_FIRST.compare(last, record) < 0));
+        return new Batch(
+                found,
+                found.size() < limit
+                        ? new RecordCursor(new Period(period.fromMs(), hour.fromMs() - 1))
+                        : new RecordCursor(
+                                new Period(period.fromMs(), RecordFiles.getTimeMs(found.getLast())),
+                                List.of(found.getLast())));
+    }
+}
