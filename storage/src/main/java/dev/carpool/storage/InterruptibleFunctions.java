@@ -37,6 +37,7 @@ public final class InterruptibleFunctions {
     private final MethodHandle setState = createDowncall("scalar_function_init_set_state", TERNARY);
     private final MethodHandle getState = createDowncall("scalar_function_get_state", GETTER);
     private final MethodHandle setError = createDowncall("scalar_function_set_error", BINARY);
+    private final TextHeaps textHeaps = new TextHeaps();
     private final long errorText =
             Arena.global().allocateFrom("XX000: cannot call a Java function").address();
     private final long databaseKey;
@@ -47,7 +48,7 @@ public final class InterruptibleFunctions {
         this.driverCallback = driverCallback;
     }
 
-    /** Registers the function that {@code builder} describes. Its {@code implementation} can call {@link #isInterrupted}. */
+    /** Registers the text function that {@code builder} describes. Its {@code implementation} can call {@link #isInterrupted}. */
     public static void registerFunction(
             Connection connection, DuckDBScalarFunctionBuilder builder, DuckDBScalarFunction implementation)
             throws SQLException {
@@ -98,6 +99,7 @@ public final class InterruptibleFunctions {
 
     void evaluateChunk(long info, long input, long output) throws Throwable {
         try {
+            textHeaps.replaceHeap(output);
             var _ = ScopedValue.where(CONNECTION_KEY, databaseKey + (long) getState.invokeExact(info))
                     .call(() -> driverCallback.invoke(toBuffer(info), toBuffer(input), toBuffer(output)));
         } catch (Throwable _) {
@@ -116,7 +118,7 @@ public final class InterruptibleFunctions {
                 .address();
     }
 
-    private static MethodHandle createDowncall(String name, FunctionDescriptor descriptor) {
+    static MethodHandle createDowncall(String name, FunctionDescriptor descriptor) {
         return Linker.nativeLinker()
                 .downcallHandle(SymbolLookup.loaderLookup().findOrThrow("duckdb_" + name), descriptor);
     }
