@@ -1,15 +1,15 @@
-# A copied slot hid a restore from a disk image
+# A slot at the site's position hid a restore
 
-**Found by:** a review of the known bugs (A12).
+**Found by:** the project's own records, in [second_standby_hides_failover](second_standby_hides_failover.md).
 
-**Symptom:** A server was restored from an older disk image, committed, and got a slot exactly at the site's position. The site kept rows that the server had lost.
+**Symptom:** PostgreSQL was restored from a disk image, and got a slot at exactly the site's position, by `pg_replication_slot_advance` or from copied files. The site kept the lost commits, and skipped the restored server's.
 
-**Cause:** A stream that starts at the site's position repeats no commit to compare. The [marker](second_standby_hides_failover.md) was written only at a copy, and only on promoted servers.
+**Cause:** Such a stream repeats no commit, so only the marker identified the server. A site that had crashed had the marker of its copy, which a later image shares. After a clean stop it had a new marker, but outcomes that VACUUM had discarded counted as agreement.
 
-**Fix:** A running site confirms only the commit before its last, so the next stream repeats that one. A clean stop must confirm everything for `pg_upgrade`, and writes a new marker first. A copy writes one on every server.
+**Fix:** The position records that the site has left its last commit unconfirmed, as it does except after a copy or a clean stop. A slot at such a position was moved by someone else, so the site copies again. At any other position it accepts the slot only if the server still has the marker's outcomes.
 
-**What failed on the way:** Renewing the marker at intervals would have missed any image from the last interval.
+**What failed on the way:** Renewing the marker regularly was rejected. It takes 48 transaction ids each time, and still trusts an image from after the last renewal.
 
-**Cost:** 48 empty transactions for each copy and clean stop. The slot retains one more commit. A slot that somebody advances to exactly the position of a crashed site, in an image from after its last marker, is still trusted.
+**Cost:** A new copy if the slot is advanced by hand to the site's position, or if a cleanly stopped site's marker is discarded. An image from the milliseconds between a clean stop's marker and its last heartbeat has that marker.
 
-**Test:** `SourceFailoverTest.copiesAgainFromAnOlderDiskImageWithASlotAtItsPosition` fails without the fix.
+**Test:** `SourceFailoverTest.copiesAgainAfterItsCrashFromALaterDiskImageWithASlotAtItsPosition` and `copiesAgainFromADiskImageThatHasDiscardedTheOutcomesOfTheMarker` fail without the fix.

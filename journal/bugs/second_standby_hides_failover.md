@@ -10,6 +10,6 @@
 
 **What failed on the way:** These were considered. The timeline's history file is equal for standbys that were promoted at one LSN. The postmaster's start time changes at every restart. Leaving the last commit unconfirmed blocks `pg_upgrade`.
 
-**Cost:** 48 transaction ids for each copy, and 96 small queries for each session, on promoted servers only. The marker says nothing once VACUUM has discarded those outcomes, or about a disk image that was taken after the copy. Such an image is detected by its own slot, unless the slot's files are replaced.
+**Cost:** 48 transaction ids for each copy, and 96 small queries for each session, on promoted servers only. [copied_slot_hides_restore](copied_slot_hides_restore.md) covers discarded outcomes and later disk images.
 
 **Test:** `SourceFailoverTest.copiesAgainFromASecondStandbyWithASlotAtItsPosition` fails without the fix.

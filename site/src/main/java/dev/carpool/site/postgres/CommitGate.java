@@ -261,6 +261,6 @@ final class CommitGate {
     }
 
     private String encodePosition() {
-        return positions.encode(lastCommit.endLsn(), lastCommit.commitMicros(), durableXid, catalog);
+        return positions.encodeCommit(lastCommit, durableXid, catalog);
     }
 }

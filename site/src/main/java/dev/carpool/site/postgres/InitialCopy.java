@@ -68,7 +68,7 @@ final class InitialCopy implements TableLoader {
                             this,
                             copyMicros,
                             new SourcePosition.Encoder(timeline, catalog, Map.of(), Map.of())
-                                    .encode(slotInfo.getConsistentPoint().asLong(), copyMicros, 0, catalog));
+                                    .encodeCopy(slotInfo.getConsistentPoint().asLong(), copyMicros, catalog));
             source.setAutoCommit(true);
         } catch (SQLException | RuntimeException e) {
             // An unused slot would retain WAL until the source's disk is full.

@@ -307,6 +307,9 @@ final class ReplicationSession {
         SourcePosition position =
                 SourcePosition.parse(store.getApplier().getSourcePosition().orElseThrow());
         long confirmedLsn = slot.requireContinuation(source.control, position.lsn());
+        if (confirmedLsn == position.lsn()) {
+            position.checkConfirmedSlot(source.control, slot.name());
+        }
         ColumnBackfill backfill =
                 new ColumnBackfill(store, state, absences, catalog, options.siteId(), () -> aborted.getCount() == 0);
         backfill.updateStatuses(zone);

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
@@ -12,6 +13,8 @@ import dev.carpool.core.Json;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -23,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param timeline the history to which the other components refer; null before format 4
  * @param lsn the end of the last applied commit record, or the slot's start after a copy
  * @param commitMicros the time of that commit, which tells it from a commit of another history at the same LSN
+ * @param isUnconfirmed whether the site has left that commit in the slot, as it does except after a copy or a clean stop
  * @param xmin every transaction with a lower id had ended when PostgreSQL last showed these fingerprints
  * @param durableXid the highest id that the stream has carried, up to which no crash reuses ids; 0 if unknown
  * @param tables by {@link #getKey}
@@ -35,6 +39,7 @@ record SourcePosition(
         @Nullable SourceTimeline timeline,
         long lsn,
         long commitMicros,
+        boolean isUnconfirmed,
         long xmin,
         long durableXid,
         Map<String, TableFingerprint> tables,
@@ -61,12 +66,23 @@ record SourcePosition(
                     Json.MAPPER.valueToTree(catalog.getFingerprints()).toString());
         }
 
-        String encode(long lsn, long commitMicros, long durableXid, SourceCatalog latestCatalog) {
+        /** Returns the position at which a new slot starts. */
+        String encodeCopy(long lsn, long copyMicros, SourceCatalog catalog) {
+            return encode(lsn, copyMicros, false, 0, catalog);
+        }
+
+        String encodeCommit(PgOutput.Commit commit, long durableXid, SourceCatalog latestCatalog) {
+            return encode(commit.endLsn(), commit.commitMicros(), true, durableXid, latestCatalog);
+        }
+
+        private String encode(
+                long lsn, long commitMicros, boolean isUnconfirmed, long durableXid, SourceCatalog latestCatalog) {
             return Json.MAPPER
                     .createObjectNode()
                     .put("format_version", FORMAT_VERSION)
                     .put("lsn", lsn)
                     .put("commit_micros", commitMicros)
+                    .put("is_unconfirmed", isUnconfirmed)
                     .put("xmin", latestCatalog.snapshot().xmin())
                     .put("durable_xid", durableXid)
                     .putRawValue("timeline", timeline)
@@ -92,6 +108,19 @@ record SourcePosition(
                         "The source position has format %d, but this release reads up to format %d"
                                 .formatted(version, FORMAT_VERSION));
         };
+    }
+
+    /** Throws unless a slot at exactly this position continues the site's rows. Its stream repeats no commit to prove that. */
+    void checkConfirmedSlot(Connection connection, String slotName) throws SQLException {
+        if (isUnconfirmed) {
+            throw new CopyRequiredException(
+                    "Another client has advanced replication slot %s, or it was copied into a restored server."
+                            .formatted(slotName));
+        }
+        if (timeline != null && timeline.marker() != null && !timeline.marker().isStoredIn(connection)) {
+            throw new CopyRequiredException(
+                    "PostgreSQL no longer has the transactions that identify its history; it may have been restored.");
+        }
     }
 
     /** Returns whether the release that wrote this position read local times as UTC, whatever the database's zone. */
@@ -176,11 +205,11 @@ record SourcePosition(
                 : 0;
     }
 
-    /** Returns a position of the current format with another marker. */
+    /** Returns a position of the current format with another marker, which the slot may confirm. */
     static String replaceMarker(String json, TimelineMarker marker) {
         JsonNode tree = parseTree(json);
         tree.withObjectProperty("timeline").set("marker", Json.MAPPER.valueToTree(marker));
-        return tree.toString();
+        return ((ObjectNode) tree).put("is_unconfirmed", false).toString();
     }
 
     /** Returns a table's fingerprint in a position of any format. */

@@ -44,6 +44,13 @@ record TimelineMarker(List<Long> xids, long bits) {
                 .isEmpty();
     }
 
+    /** Returns whether a server has every outcome, which VACUUM discards in the end. */
+    boolean isStoredIn(Connection connection) throws SQLException {
+        String sql = "SELECT FROM pg_xact_status(?::text::xid8) status WHERE status IS NOT NULL";
+        return !isContradictedBy(connection)
+                && !Database.query(connection, sql, _ -> true, xids.getFirst()).isEmpty();
+    }
+
     private static boolean isCommitted(long bits, int index) {
         return (bits >>> index & 1) == 1;
     }

@@ -197,31 +197,56 @@ class SourceFailoverTest {
     @Test
     void copiesAgainFromAnOlderDiskImageWithASlotAtItsPosition() throws Exception {
         site.startAndAwait();
-        try (TestingPostgres image = primary.createStandby()) {
-            image.restart();
-            try (Connection connection = image.connect()) {
-                Files.delete(Path.of(
-                        Database.query(connection, "SHOW data_directory", row -> row.getString(1))
-                                .getFirst(),
-                        "standby.signal"));
-            }
-            image.stopImmediately();
-            image.restart();
+        try (TestingPostgres image = createDiskImage()) {
             site.execute("INSERT INTO t VALUES (2)");
             site.source.close();
             site.close();
-            site.port = image.getPort();
-            try (Connection connection = image.connect(site.name)) {
-                Database.execute(connection, "INSERT INTO t VALUES (3)");
-                long slotLsn = Database.query(
-                                connection,
-                                "SELECT lsn - '0/0' FROM pg_create_logical_replication_slot('store', 'pgoutput')",
-                                row -> row.getLong(1))
-                        .getFirst();
-                site.replacePosition(
-                        position -> ((ObjectNode) position).put("lsn", slotLsn).toString());
-            }
+            insertAndCreateSlotAtPosition(image, 3);
 
+            site.start();
+
+            assertThat(readIds()).containsExactly("1", "3");
+        }
+    }
+
+    /** The image has the marker of the copy, and the site has written no later one. */
+    @Test
+    void copiesAgainAfterItsCrashFromALaterDiskImageWithASlotAtItsPosition() throws Exception {
+        site.startAndAwait();
+        try (TestingPostgres image = createDiskImage()) {
+            site.execute("INSERT INTO t VALUES (2)");
+            site.awaitVersion();
+            site.close();
+            insertAndCreateSlotAtPosition(image, 3);
+            site.start();
+
+            assertThat(readIds()).containsExactly("1", "3");
+        }
+    }
+
+    @Test
+    void copiesAgainFromADiskImageThatHasDiscardedTheOutcomesOfTheMarker() throws Exception {
+        site.startAndAwait();
+        try (TestingPostgres image = createDiskImage()) {
+            site.execute("INSERT INTO t VALUES (2)");
+            site.source.close();
+            site.close();
+            try (Connection connection = image.connect()) {
+                Database.execute(connection, "ALTER DATABASE template0 ALLOW_CONNECTIONS true");
+                for (int index = 0; index < 1000; index++) {
+                    Database.execute(connection, "SELECT pg_current_xact_id()");
+                }
+            }
+            for (String name : List.of("template0", "template1", "postgres", site.name)) {
+                try (Connection connection = image.connect(name)) {
+                    Database.execute(connection, "VACUUM FREEZE");
+                }
+            }
+            // PostgreSQL deletes whole segments of a million outcomes, but the control file's oldest id takes effect at
+            // once.
+            image.stopCleanly();
+            image.restart();
+            insertAndCreateSlotAtPosition(image, 3);
             site.start();
 
             assertThat(readIds()).containsExactly("1", "3");
@@ -273,6 +298,36 @@ class SourceFailoverTest {
         site.close();
         assertThat(site.startAndAwait()).isEqualTo(incarnation);
         assertThat(readIds()).containsExactly("1", "2");
+    }
+
+    /** Returns a running copy of the primary on the same timeline, without its slot. */
+    private TestingPostgres createDiskImage() throws IOException, SQLException {
+        TestingPostgres image = primary.createStandby();
+        image.restart();
+        try (Connection connection = image.connect()) {
+            Files.delete(Path.of(
+                    Database.query(connection, "SHOW data_directory", row -> row.getString(1))
+                            .getFirst(),
+                    "standby.signal"));
+        }
+        image.stopImmediately();
+        image.restart();
+        return image;
+    }
+
+    /** Also directs the stopped site to {@code server}. */
+    private void insertAndCreateSlotAtPosition(TestingPostgres server, int id) throws IOException, SQLException {
+        site.port = server.getPort();
+        try (Connection connection = server.connect(site.name)) {
+            Database.execute(connection, "INSERT INTO t VALUES (%d)".formatted(id));
+            long slotLsn = Database.query(
+                            connection,
+                            "SELECT lsn - '0/0' FROM pg_create_logical_replication_slot('store', 'pgoutput')",
+                            row -> row.getLong(1))
+                    .getFirst();
+            site.replacePosition(
+                    position -> ((ObjectNode) position).put("lsn", slotLsn).toString());
+        }
     }
 
     private long restartWithoutTimeline() throws IOException {
