@@ -158,3 +158,8 @@ SELECT sum(line_number + 1), count(line_number + 1), min(line_number + 1) FROM s
 -- name: overflow_on_rows_that_do_not_evaluate_it
 SELECT sum(line_number + 2147483646) FILTER (WHERE line_number = 1), min(CASE WHEN line_number = 1 THEN -2147483647 - line_number END) FROM sales;
 SELECT max(CASE WHEN line_number > 1 THEN 0 ELSE 9223372036854775806 + line_number END), min(-9223372036854775807 - line_number) FILTER (WHERE line_number = 1) FROM sales
+
+-- name: filter_keeps_the_order_of_guards_that_can_fail
+SELECT count(*) FILTER (WHERE abs(line_number - 1) > 0 AND 100 / (line_number - 1) > 1), count(*) FILTER (WHERE abs(line_number - 1) > 0 AND 100.0 / (line_number - 1) > 1) FROM sales;
+SELECT channel, max(net_amount) FILTER (WHERE abs(line_number - 1) > 0 AND product_id / (line_number - 1) >= 0), sum(quantity) FILTER (WHERE line_number - 1 > 0 AND ln(line_number - 1) > 0.5) FROM sales GROUP BY 1;
+SELECT sum(CASE WHEN 10 / (line_number - 1) > 1 THEN net_amount ELSE 0 END) FILTER (WHERE product_id / nullif(line_number - 1, 0) >= 0) FROM sales

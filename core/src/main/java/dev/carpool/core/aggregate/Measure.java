@@ -30,7 +30,20 @@ public record Measure(Kind kind, List<Expression> arguments, List<Expression> fi
 
     public Measure {
         arguments = List.copyOf(arguments);
-        filter = Expressions.toCanonicalList(filter);
+        filter = sortFilter(filter);
+    }
+
+    /** The conjuncts that can fail stay in their order, after the others, since each may guard the next. */
+    private static List<Expression> sortFilter(List<Expression> conjuncts) {
+        if (conjuncts.stream().filter(Expressions::canFail).count() < 2) {
+            return Expressions.toCanonicalList(conjuncts);
+        }
+        List<Expression> safe = conjuncts.stream()
+                .filter(conjunct -> !Expressions.canFail(conjunct))
+                .toList();
+        return Stream.concat(Expressions.toCanonicalList(safe).stream(), conjuncts.stream())
+                .distinct()
+                .toList();
     }
 
     public static Measure of(Kind kind, Expression argument) {
