@@ -15,6 +15,10 @@ async function checkSignIn(page) {
   assert.match(response.headers()["content-security-policy"], /default-src 'none'/);
   await signIn(page, "invalid €");
   assert.equal(await page.getByRole("alert").innerText(), "This token is not valid.\nDetails");
+  await page.getByLabel("User name").fill("carpool");
+  await signIn(page, process.env.OPERATOR_TOKEN);
+  await page.getByText(/^This user name or password is not valid/).waitFor();
+  await page.getByLabel("User name").fill("");
   await signIn(page, process.env.OPERATOR_TOKEN);
 }
 

@@ -22,7 +22,7 @@ async function checkBackKeepsTheSearch(page) {
   await page.getByLabel("User").fill("carpool");
   await clickButton(page, "Search");
   await page.getByLabel("Filter").fill("no such text");
-  await page.getByText("Nothing found.").waitFor();
+  await page.getByText(/^The filter matches none of these [1-9]/).waitFor();
   await page.getByLabel("Filter").fill("cancelled");
   await clickButton(page, "Wait");
   await page.locator("tbody a[href^='#waits/']").first().click();

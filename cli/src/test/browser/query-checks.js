@@ -112,6 +112,27 @@ async function checkViewStatementsAndKeywords(page) {
   await page.getByText("DROP VIEW succeeded").waitFor();
 }
 
+async function checkStatementOutlastsTheRequestTimeout(page) {
+  const pendingRoute = new Promise((resolve) =>
+    page.route("**/v1/statements", (route) => resolve(route), { times: 1 }),
+  );
+  await page.clock.install();
+  await submitStatement(page, "CREATE TEMP TABLE scratch (id integer)");
+  const route = await pendingRoute;
+  await page.clock.fastForward(60_000);
+  await route.continue();
+  await page.getByText("CREATE TABLE succeeded").waitFor();
+  assert.match(await page.getByRole("alert").innerText(), /^Warning: the temporary tables and views were dropped/);
+  await page.clock.setSystemTime(Date.now());
+}
+
+async function checkPasswordIsNotKept(page) {
+  await submitStatement(page, "CREATE ROLE clerk LOGIN PASSWORD 'a long secret'");
+  await page.getByText("CREATE ROLE succeeded").waitFor();
+  assert.equal(await page.getByLabel("SQL").inputValue(), "");
+  assert.doesNotMatch(await page.evaluate("JSON.stringify(sessionStorage)"), /a long secret/);
+}
+
 async function checkReassignOwnedRunsAsAStatement(page) {
   await runQuery(page, "REASSIGN OWNED BY retired TO carpool");
   assert.match(await page.getByRole("alert").innerText(), /role "retired" does not exist/);
@@ -193,6 +214,8 @@ module.exports = [
   checkFailedDownloadIsReported,
   checkViewStatementsAndKeywords,
   checkReassignOwnedRunsAsAStatement,
+  checkPasswordIsNotKept,
+  checkStatementOutlastsTheRequestTimeout,
   checkAnswerAges,
   checkAnswerAgeAfterClockIsSetBack,
 ];

@@ -194,7 +194,34 @@ class SessionStateTest {
         assertSqlState("25006", () -> execute("CREATE TABLE read_only (id integer)"));
     }
 
-    @ExpectedToFail(value = "session_settings_differ_from_postgres", withExceptions = SQLException.class)
+    @ExpectedToFail(value = "session_settings_differ_from_postgres", withExceptions = AssertionError.class)
+    @Test
+    void fetchUsesTheCurrentByteaOutput() throws SQLException {
+        execute("BEGIN; DECLARE bytes CURSOR FOR SELECT 'a'::bytea");
+        execute("SET bytea_output = 'escape'");
+
+        assertThat(queryRows(connection, "FETCH bytes")).containsExactly("a");
+    }
+
+    @Test
+    void chainedTransactionKeepsItsModes() throws SQLException {
+        assertSqlState("25P01", () -> execute("COMMIT AND CHAIN"));
+        execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET application_name = 'committed'");
+        execute("COMMIT AND CHAIN");
+        execute("SET application_name = 'rolled back'");
+        execute("ROLLBACK AND CHAIN");
+
+        assertThat(queryRows(connection, "SHOW application_name")).containsExactly("committed");
+        assertThat(queryRows(connection, "SHOW transaction_isolation")).containsExactly("repeatable read");
+        assertSqlState("25006", () -> execute("CREATE TABLE read_only (id integer)"));
+    }
+
+    @Test
+    void columnMayBeNamedInformationSchema() throws SQLException {
+        assertThat(queryRows(connection, "SELECT count(*) AS information_schema FROM items"))
+                .containsExactly("250");
+    }
+
     @Test
     void commitAcceptsAndNoChain() throws SQLException {
         execute("BEGIN; SET application_name = 'committed'");

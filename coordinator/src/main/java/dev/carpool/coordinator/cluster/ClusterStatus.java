@@ -117,7 +117,7 @@ public record ClusterStatus(
             List<String> connectedHubs = hubsBySite.getOrDefault(site.siteId(), List.of());
             SourceHealth health = getSourceHealth(site.siteId());
             TrafficMonitor.SiteTraffic bytes = traffic.getSiteTraffic(site.siteId(), nanos);
-            long outageMs = TimeUnit.NANOSECONDS.toMillis(outages.getLongestNanos(IntRanges.of(site.siteId()), nanos));
+            long outageMs = TimeUnit.NANOSECONDS.toMillis(outages.getUnavailableNanos(site.siteId(), nanos));
             sites.add(new SiteStatus(
                     site.siteId(),
                     shardIds.getOrDefault(site.siteId(), Shard.REFERENCE_ID),

@@ -84,6 +84,14 @@ public final class SiteOutages {
         return unavailableSites;
     }
 
+    /** Returns how long a site has been unavailable. Only a hub's reply starts an outage, so without hubs it counts from their loss. */
+    long getUnavailableNanos(int siteId, long nowNanos) {
+        Reconnection current = reconnection;
+        return nowNanos
+                - startNanosBySite.getOrDefault(
+                        siteId, current.sites.contains(siteId) ? current.hubChangeNanos : nowNanos);
+    }
+
     /** Returns the duration of the longest current outage among some sites, or 0. */
     public long getLongestNanos(IntRanges sites, long nowNanos) {
         return sites.stream()

@@ -509,6 +509,19 @@ class WindowSchedulerTest {
     }
 
     @Test
+    void datesTheOutagesFromTheLossOfTheLastHub() {
+        runQuery(0);
+        long crashMs = simulation.loop.getEpochMicros() / 1000;
+        List.of("hub-1", "hub-2", "hub-3").forEach(simulation.hubs::crashHub);
+        simulation.runFor(Duration.ofMinutes(5));
+
+        assertThat(simulation.scheduler.getStatus().get("sites"))
+                .asInstanceOf(list(ClusterStatus.SiteStatus.class))
+                .isNotEmpty()
+                .allSatisfy(site -> assertThat(site.unavailableSinceMs()).isBetween(crashMs, crashMs + 30_000));
+    }
+
+    @Test
     void distrustsAnIdleConnectionToASiteThatAnotherHubHasLost() {
         simulation.hubs.hubs.get("hub-2").idleSites = IntRanges.of(4);
         simulation.hubs.setSiteOffline(4, true);

@@ -145,7 +145,10 @@ public final class CatalogDatabase implements AutoCloseable {
                 hasSessionFunction |= SESSION_FUNCTION.matcher(name).matches();
             } else if (relationNames.contains(name) || columnNames.contains(name)) {
                 hasUserTable |= isAfterFrom && relationNames.contains(name);
-            } else if (name.equals("information_schema") || isCatalogRelation(tokens, index)) {
+            } else if ((name.equals("information_schema")
+                            && index + 1 < tokens.size()
+                            && tokens.get(index + 1).is("."))
+                    || isCatalogRelation(tokens, index)) {
                 return true;
             }
             hasSessionFunction |= token.type() == Token.Type.WORD

@@ -2,7 +2,7 @@ package dev.carpool.gateway.copy;
 
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.protocol.PageValues;
-import dev.carpool.sql.value.DateTimes;
+import dev.carpool.sql.value.DateTimeParser;
 import dev.carpool.sql.value.Values;
 import dev.carpool.storage.value.ByteaText;
 import io.netty.buffer.ByteBuf;
@@ -12,7 +12,6 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
-import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import org.apache.parquet.format.ConvertedType;
@@ -166,7 +165,7 @@ final class ParquetColumn {
         return switch (type.kind()) {
             case NUMERIC -> parseUnscaled(text).longValueExact();
             case DATE -> ((LocalDate) Values.parseInput(text, type, ZoneOffset.UTC)).toEpochDay();
-            case TIME -> DateTimes.toMicros((LocalTime) Values.parseInput(text, type, ZoneOffset.UTC));
+            case TIME -> DateTimeParser.parseTimeMicros(text);
             case TIMESTAMP, TIMESTAMPTZ ->
                 ChronoUnit.MICROS.between(EPOCH, (LocalDateTime) Values.parseInput(text, type, ZoneOffset.UTC));
             default -> Long.parseLong(text);

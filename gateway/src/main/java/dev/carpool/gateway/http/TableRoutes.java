@@ -29,11 +29,13 @@ import dev.carpool.transport.http.Routes;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -135,12 +137,15 @@ public final class TableRoutes {
                 session.startStatement(source);
                 return session.executeStatement(source.statement(), List.of());
             });
-            session.commitImplicitTransaction();
             List<String> warnings = results.stream()
                     .flatMap(result -> result.notices().stream())
                     .filter(Notice::isWarning)
                     .map(Notice::message)
-                    .toList();
+                    .collect(Collectors.toCollection(ArrayList::new));
+            if (session.hasTemporaryRelations()) {
+                warnings.add("the temporary tables and views were dropped, since each request is a session of its own");
+            }
+            session.commitImplicitTransaction();
             return HttpResponse.json(
                     200, new StatementResponse(results.getLast().tag().apply(0L), warnings));
         } catch (CarpoolException e) {

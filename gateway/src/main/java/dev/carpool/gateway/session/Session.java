@@ -196,6 +196,10 @@ public final class Session implements AutoCloseable {
         }
     }
 
+    public boolean hasTemporaryRelations() {
+        return !relations.getRelations().getTemporaryRelations().isEmpty();
+    }
+
     /** Releases the session's rows and files. */
     @Override
     public void close() {
@@ -323,7 +327,7 @@ public final class Session implements AutoCloseable {
                 });
             case End end -> {
                 boolean isCommit = end.isCommit() && getStatus() != TransactionStatus.FAILED;
-                yield runCommand(isCommit ? "COMMIT" : "ROLLBACK", () -> transaction.endTransaction(isCommit));
+                yield runCommand(isCommit ? "COMMIT" : "ROLLBACK", () -> endTransaction(isCommit, end.isChained()));
             }
             case Savepoint(String name) -> runCommand("SAVEPOINT", () -> transaction.addSavepoint(name));
             case Release(String name) -> runCommand("RELEASE", () -> transaction.releaseSavepoint(name));
@@ -343,6 +347,20 @@ public final class Session implements AutoCloseable {
                         command.name() == null ? "CLOSE CURSOR ALL" : "CLOSE CURSOR",
                         () -> portals.removeOneOrAll(command.name()));
         };
+    }
+
+    private void endTransaction(boolean isCommit, boolean isChained) {
+        if (!isChained) {
+            transaction.endTransaction(isCommit);
+            return;
+        }
+        transaction.checkInBlock(isCommit ? "COMMIT AND CHAIN" : "ROLLBACK AND CHAIN");
+        Map<String, Optional<String>> modes = Map.of(
+                "transaction_isolation", Optional.of(settings.getValue("transaction_isolation")),
+                "transaction_read_only", Optional.of(settings.getValue("transaction_read_only")));
+        transaction.endTransaction(isCommit);
+        transaction.beginBlock(service.getNowMicros());
+        assignSettings(modes, true);
     }
 
     String getTimeZone() {

@@ -30,8 +30,8 @@ public sealed interface SessionStatement {
     /** BEGIN or START TRANSACTION, with its modes as local settings. */
     record Begin(Map<String, Optional<String>> modes, String tag) implements SessionStatement {}
 
-    /** COMMIT or ROLLBACK. */
-    record End(boolean isCommit) implements SessionStatement {}
+    /** COMMIT or ROLLBACK. AND CHAIN begins a transaction with the same modes. */
+    record End(boolean isCommit, boolean isChained) implements SessionStatement {}
 
     record Savepoint(String name) implements SessionStatement {}
 

@@ -259,7 +259,10 @@ public final class StatementParser {
 
     private SessionStatement parseEnd(boolean isCommit) {
         skipTransactionKeyword();
-        return !isCommit && accept("to") ? new RollbackTo(readIdentifierAfter("savepoint")) : new End(isCommit);
+        if (!isCommit && accept("to")) {
+            return new RollbackTo(readIdentifierAfter("savepoint"));
+        }
+        return new End(isCommit, !accept("and", "no", "chain") && accept("and", "chain"));
     }
 
     private void skipTransactionKeyword() {

@@ -2,6 +2,7 @@ package dev.carpool.gateway.types;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.sql.value.DateTimeParser;
 import dev.carpool.sql.value.DateTimes;
 import dev.carpool.sql.value.Interval;
 import dev.carpool.sql.value.Values;
@@ -34,6 +35,9 @@ public final class BinaryFormat {
     private BinaryFormat() {}
 
     public static byte[] encode(WireType type, String text) {
+        if (type.scalar() == ScalarType.TIME && !type.isArray()) {
+            return encodeLong(DateTimeParser.parseTimeMicros(text));
+        }
         Object value = Values.parseInput(text, type.toSqlType(), ZoneOffset.UTC);
         return value instanceof List<?> elements
                 ? encodeArray(type.scalar(), elements)

@@ -8,6 +8,7 @@ export const SESSION_END_EVENT = "carpool-session-end";
 
 const STATUS_PATH = "/v1/status";
 const DEFAULT_TIMEOUT_MS = 40_000;
+const PROBE_INTERVAL_MS = 10_000;
 const RETRY_DELAY_MS = 500;
 const RETRY_PERIOD_MS = 15_000;
 
@@ -19,7 +20,7 @@ const EXPLANATIONS = new Map([
   [410, "The rows of this answer are no longer stored. Run the query again."],
   [429, "The cluster is too busy to accept this request. Try again in a moment."],
   [500, "Carpool had an internal error. Give the details to your operator."],
-  [503, "The cluster is not available at the moment, perhaps because it is electing a leader."],
+  [503, "The cluster cannot serve this request at the moment. The details say why."],
 ]);
 
 /** @type {string[]} */
@@ -74,7 +75,12 @@ export async function signIn(token) {
  */
 export async function signInWithPassword(name, password) {
   const credentials = btoa(String.fromCodePoint(...new TextEncoder().encode(`${name}:${password}`)));
-  const { token } = await sendRequest("POST", "/v1/logins", { token: credentials, scheme: "Basic" });
+  const { token } = await sendRequest("POST", "/v1/logins", { token: credentials, scheme: "Basic" }).catch((error) => {
+    if (error.status === 401) {
+      error.message = "This user name or password is not valid. For a token, leave the user name empty.";
+    }
+    throw error;
+  });
   startSession(token, await sendRequest("GET", "/v1/users/me", { token }));
 }
 
@@ -88,22 +94,28 @@ export function sleep(durationMs) {
 
 /**
  * Returns the response's JSON body, or throws ApiError. A paused coordinator keeps its connections open, so every
- * request has a timeout.
+ * request has a timeout, or a signal that replaces it.
  * @param {string} method
  * @param {string} path
- * @param {{body?: object, timeoutMs?: number, token?: string, scheme?: string}} [options]
+ * @param {{body?: object, timeoutMs?: number, signal?: AbortSignal, token?: string, scheme?: string}} [options]
  * @returns {Promise<any>}
  */
 export async function sendRequest(
   method,
   path,
-  { body, timeoutMs = DEFAULT_TIMEOUT_MS, token = getSession()?.token, scheme = "Bearer" } = {},
+  {
+    body,
+    timeoutMs = DEFAULT_TIMEOUT_MS,
+    signal = AbortSignal.timeout(timeoutMs),
+    token = getSession()?.token,
+    scheme = "Bearer",
+  } = {},
 ) {
   let response, json;
   try {
     response = await fetch(path, {
       method,
-      signal: AbortSignal.timeout(timeoutMs),
+      signal,
       cache: "no-store",
       // A sign-out must arrive even if its user closes the tab at once.
       keepalive: method === "DELETE",
@@ -127,6 +139,23 @@ export async function sendRequest(
     await sendRequest("GET", STATUS_PATH, { token, timeoutMs });
   }
   return json;
+}
+
+/**
+ * Sends a request that takes as long as its work, and waits for as long as the coordinator answers others.
+ * @type {(method: string, path: string, body: object) => Promise<any>}
+ */
+export async function sendLongRequest(method, path, body) {
+  const controller = new AbortController();
+  const timer = setInterval(
+    () => sendRequest("GET", "/v1/users/me").catch((error) => error.status === 0 && controller.abort()),
+    PROBE_INTERVAL_MS,
+  );
+  try {
+    return await sendRequest(method, path, { body, signal: controller.signal });
+  } finally {
+    clearInterval(timer);
+  }
 }
 
 /**

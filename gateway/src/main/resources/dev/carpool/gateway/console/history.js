@@ -105,7 +105,10 @@ function createRecordPage(title, path, columns) {
             ? "All"
             : "Nothing found among the";
       message.replaceChildren(
-        createNote(`${extent} records of the 24 hours until ${until.value.replace("T", " ") || "now"}.`),
+        createNote(
+          `${extent} records of the 24 hours until ${until.value.replace("T", " ") || "now"}.`,
+          records.length === RECORD_LIMIT ? " The filter covers only these. For older ones, set Until." : null,
+        ),
       );
       if (unreachable_coordinators.length > 0) {
         message.append(createAlert(`Records of ${unreachable_coordinators.join(", ")} may be missing.`));

@@ -2,9 +2,9 @@
 // after a reload the page follows the same query again.
 
 import { createAnswer, downloadFailure } from "./answer.js";
-import { ApiError, isOutcomeUnknown, sendRequest, sendWithRetries } from "./api.js";
+import { ApiError, isOutcomeUnknown, sendLongRequest, sendRequest, sendWithRetries } from "./api.js";
 import { getServerTimeMs } from "./clock.js";
-import { createButton, createElement, createErrorAlert, createNote } from "./dom.js";
+import { createAlert, createButton, createElement, createErrorAlert, createNote } from "./dom.js";
 import { formatDuration, formatSites } from "./format.js";
 import { createSchemaBrowser } from "./schema.js";
 import { createRandomId } from "./session.js";
@@ -18,6 +18,7 @@ export const SQL_KEY = "carpool.sql";
 const REQUEST_KEY = "carpool.request";
 const POLL_WAIT_MS = 1000;
 const POLL_TIMEOUT_MS = 12_000;
+const PASSWORD_LITERAL = /\bpassword\s*(e?'|\$)/i;
 
 const editor = createElement(
   "textarea",
@@ -27,7 +28,7 @@ const editor = createElement(
     spellcheck: "false",
     "aria-label": "SQL",
     placeholder: "SELECT ...",
-    input: () => sessionStorage.setItem(SQL_KEY, editor.value),
+    input: () => sessionStorage.setItem(SQL_KEY, PASSWORD_LITERAL.test(editor.value) ? "" : editor.value),
     keydown: (event) => {
       if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) {
         runButton.click();
@@ -118,13 +119,22 @@ async function submitStatement(event) {
   }
   storeRequest(null);
   runButton.disabled = true;
-  output.replaceChildren(createNote("Submitting…"));
+  output.replaceChildren(createNote("The statement is running… If it reads rows, History can cancel its query."));
   try {
-    const { command } = await sendRequest("POST", "/v1/statements", { body: { sql } });
+    const { command, warnings = [] } = await sendLongRequest("POST", "/v1/statements", { sql });
+    if (PASSWORD_LITERAL.test(sql) && editor.value === sql) {
+      editor.value = "";
+    }
     await loadSchema();
-    output.replaceChildren(createNote(`${command} succeeded.`));
+    output.replaceChildren(
+      createNote(`${command} succeeded.`),
+      ...warnings.map((warning) => createAlert(`Warning: ${warning}`)),
+    );
   } catch (error) {
     showError(error, sql);
+    if (isOutcomeUnknown(error)) {
+      output.append(createNote("The statement may have taken effect. Check that before you run it again."));
+    }
   } finally {
     runButton.disabled = false;
   }

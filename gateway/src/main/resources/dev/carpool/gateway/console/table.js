@@ -99,7 +99,7 @@ export class SortableTable {
     input: () => this.#showPage(0),
   });
   #toolbar = createElement("p", { class: "toolbar" }, this.#filter, this.#pager.element);
-  #emptyNote = createNote("Nothing found.");
+  #emptyNote = createNote("");
   #columns;
   #headings;
   #sortColumn;
@@ -166,6 +166,7 @@ export class SortableTable {
     });
     const page = rows.slice(this.#pager.start, this.#pager.start + PAGE_SIZE);
     updateChildren(this.#body, createRowElements(this.#columns, page));
+    this.#emptyNote.textContent = `The filter matches none of these ${formatNumber(this.#rows.length)} rows.`;
     this.#emptyNote.hidden = rows.length > 0 || this.#filter.value === "";
   }
 }

@@ -22,9 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts the date and time input of queries, and DuckDB's text, to values. */
 public final class DateTimeParser {
-    /** The last whole year of PostgreSQL's timestamps. */
     private static final String PLAIN_LAYOUT = "0000-00-00 00:00:00";
 
+    /** The last whole year of PostgreSQL's timestamps. */
     private static final int MAX_YEAR = 294_275;
 
     /** Only the binder has the clock that these need, so they are valid only as untyped literals. */
@@ -48,6 +48,14 @@ public final class DateTimeParser {
         String input = InputText.toLowerCase(InputText.stripWhitespace(text));
         if (input.equals("epoch")) {
             return DateTimes.EPOCH;
+        }
+        if (type.kind() == Kind.TIMESTAMPTZ && input.startsWith("0001-12-31 ") && input.endsWith(" bc")) {
+            // The first hours of the year 1 have this text west of UTC. The year 1 has 365 days.
+            LocalDateTime utc = parse(input.substring(0, input.length() - " bc".length()), type, sessionZone)
+                    .minusDays(365);
+            if (utc.getYear() == 1) {
+                return utc;
+            }
         }
         if (input.endsWith("infinity")
                 || input.endsWith(" bc")
@@ -123,6 +131,11 @@ public final class DateTimeParser {
         // 2000 is a leap year, so it has every month and day.
         return parseStored("2000" + parts.group("day") + parts.group("time"))
                 .withYear(parts.group("era") == null ? year : 1 - year);
+    }
+
+    /** Parses the output text of a time. A source can store 24:00:00, which no LocalTime represents. */
+    public static long parseTimeMicros(String text) {
+        return DateTimeLiteral.parse(text, Types.TIME).micros();
     }
 
     public static LocalTime parseTime(String text) {

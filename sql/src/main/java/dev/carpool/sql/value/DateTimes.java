@@ -22,7 +22,7 @@ public final class DateTimes {
 
     private static final int MAX_YEAR = 9999;
 
-    /** DuckDB's texts of the two dates in UTC outside the supported years on which a supported local time can fall. */
+    /** DuckDB's texts of the two dates outside the supported years on which a supported time can fall in another zone. */
     private static final Map<LocalDate, String> BOUNDARY_DATE_TEXTS =
             Map.of(LocalDate.of(0, 12, 31), "0001-12-31 (BC)", LocalDate.of(MAX_YEAR + 1, 1, 1), "10000-01-01");
 
@@ -86,7 +86,7 @@ public final class DateTimes {
     }
 
     public static String formatDate(LocalDate date) {
-        if (date.getYear() < 1 || date.getYear() > MAX_YEAR) {
+        if (!isSupportedYear(date.getYear())) {
             throw fail(DATETIME_FIELD_OVERFLOW, "date %s is outside the supported years 1 to %d", date, MAX_YEAR);
         }
         return date.toString();
@@ -109,6 +109,22 @@ public final class DateTimes {
 
     public static String formatTimestamp(LocalDateTime timestamp) {
         return formatDate(timestamp.toLocalDate()) + " " + formatTime(toMicros(timestamp.toLocalTime()));
+    }
+
+    /** Formats a timestamptz as PostgreSQL does. An instant of the supported years can have a local date just outside them. */
+    static String formatInstant(LocalDateTime utc, ZoneId zone) {
+        LocalDateTime local = toLocal(utc, zone);
+        String dateText = BOUNDARY_DATE_TEXTS.get(local.toLocalDate());
+        String offset = formatOffset(getOffset(utc, zone));
+        if (dateText == null || !isSupportedYear(utc.getYear())) {
+            return formatTimestamp(local) + offset;
+        }
+        return dateText.replace(" (BC)", "") + " " + formatTime(toMicros(local.toLocalTime())) + offset
+                + (local.getYear() < 1 ? " BC" : "");
+    }
+
+    private static boolean isSupportedYear(int year) {
+        return year >= 1 && year <= MAX_YEAR;
     }
 
     /** Formats a timestamptz as DuckDB does. */

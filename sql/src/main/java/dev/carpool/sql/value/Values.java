@@ -83,10 +83,7 @@ public final class Values {
             case Double number -> FloatText.format(number, type.kind() == Kind.REAL);
             case LocalDate date -> DateTimes.formatDate(date);
             case LocalTime time -> DateTimes.formatTime(DateTimes.toMicros(time));
-            case LocalDateTime utc
-            when type.kind() == Kind.TIMESTAMPTZ ->
-                DateTimes.formatTimestamp(DateTimes.toLocal(utc, zone))
-                        + DateTimes.formatOffset(DateTimes.getOffset(utc, zone));
+            case LocalDateTime utc when type.kind() == Kind.TIMESTAMPTZ -> DateTimes.formatInstant(utc, zone);
             case LocalDateTime timestamp -> DateTimes.formatTimestamp(timestamp);
             case Interval interval -> interval.toText();
             case SystemTypes.ObjectId object -> object.name();

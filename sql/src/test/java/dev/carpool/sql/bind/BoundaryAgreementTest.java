@@ -342,10 +342,16 @@ final class BoundaryAgreementTest {
                 "UTC");
     }
 
-    @ExpectedToFail(value = "stored_boundary_time_is_unreadable", withExceptions = AssertionError.class)
     @Test
     void lastInstantOfYear9999IsShownEastOfUtc() {
         assertAgreement("SELECT timestamptz '9999-12-31 23:59:59+00'", "Europe/Berlin");
+    }
+
+    @Test
+    void firstInstantOfYear1IsShownWestOfUtc() {
+        assertAgreement(
+                "SELECT t, t::text, t::text::timestamptz = t, ARRAY[t] FROM (SELECT timestamptz '0001-01-01 00:00:00+00') s(t)",
+                "America/New_York");
     }
 
     @Test
