@@ -11,11 +11,12 @@ has 2,048 copies of the whole string.
 SQL. Past DuckDB's limits plus 512 MiB it interrupts the statements during which the memory grew, and repeats them one
 at a time. One that passes the limit again fails with 54000.
 
-The compiler also sums the size of each frame of a concatenating window aggregate first. A frame above 1 MiB fails with 54000 if its partition's rows together would take over 256 MiB.
+The compiler also sums the size of each frame of a concatenating window aggregate first. A frame above 1 MiB fails with 54000 if its partition's rows, or all rows with such a frame, would take over 256 MiB at that size.
 
-**What failed on the way:** The guard alone was not enough (C3), since a single vector can exceed the machine.
+**What failed on the way:** The guard alone was not enough (C3), since a single vector can exceed the machine. Nor was a limit for each partition, since a vector spans many:
+64 partitions of 3.8 MB took 3.2 GB. A lower threshold than 1 MiB was rejected, since it would refuse `string_agg(...) OVER (PARTITION BY site_id)` on lists that work today.
 
 **Cost:** DuckDB checks for an interrupt only between operators, so the process overshoots by one vector. A concatenating window
-aggregate needs a second pass. Many partitions just below its limit can still fill one vector with several GiB.
+aggregate needs two more passes, and its residual is not partitioned among hubs. Frames just below 1 MiB can still fill one vector with 2 GiB before the guard interrupts it.
 
-**Test:** `StatementLimitsTest` and `WindowTextLimitTest`.
+**Test:** `StatementLimitsTest` and `WindowTextLimitTest`, whose case of 30 partitions failed with the limit for each partition.

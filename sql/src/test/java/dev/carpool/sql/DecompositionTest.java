@@ -200,6 +200,26 @@ class DecompositionTest {
                         fragment -> assertThat(fragment.definition().measures()).isEmpty());
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "avg(CASE WHEN product_id = %d THEN net_amount / nullif(quantity, 0) END)",
+                "sum(net_amount / nullif(quantity, 0) / 3) FILTER (WHERE product_id <> %d)",
+                "count(DISTINCT customer_id) FILTER (WHERE product_id > %d)",
+                "count(DISTINCT CASE WHEN product_id = %d THEN quantity END)",
+                "length(string_agg(channel, ',') FILTER (WHERE product_id = %d))",
+                "percentile_disc(0.5) WITHIN GROUP (ORDER BY quantity) FILTER (WHERE product_id >= %d)"
+            })
+    void residualOfAWidePivotGrowsLinearly(String template) {
+        int columnCount = 120;
+        String calls =
+                IntStream.range(0, columnCount).mapToObj(template::formatted).collect(Collectors.joining(", "));
+
+        CompiledQuery query = checkStatement("SELECT channel, count(*), %s FROM sales GROUP BY 1".formatted(calls));
+
+        assertThat(query.residualSql().length()).isLessThan(3000 * columnCount);
+    }
+
     @Test
     void comparedQuotientRaisesADivisionByZero() {
         CompiledQuery query = databases.compile("SELECT count(*) FROM sales WHERE net_amount / discount_amount > 2");

@@ -22,7 +22,8 @@ final class WindowTextLimitTest {
             strings = {
                 "string_agg(v, ',') OVER ()",
                 "array_agg(v) OVER (ORDER BY n)",
-                "json_agg(v) OVER (PARTITION BY n > 0)"
+                "json_agg(v) OVER (PARTITION BY n > 0)",
+                "string_agg(repeat(v, 30), '') OVER (PARTITION BY n % 30)"
             })
     void largeFramesOfManyRowsAreRefused(String call) {
         assertThatThrownBy(() -> computeMaxLength(call))

@@ -25,9 +25,12 @@ import org.jspecify.annotations.Nullable;
 final class WindowCalls {
     private static final Set<String> CONCATENATING_NAMES = Set.of("string_agg", "$addends");
 
-    /** The arguments are a value, the bytes of its row's frame, and the rows of its partition. */
+    /** The argument is the bytes of a row's frame. */
+    private static final String LARGE_FRAME_TEMPLATE = "(CASE WHEN {0} > 1048576 THEN 1 END)";
+
+    /** The arguments are a value, the bytes of its row's frame, the rows of its partition, and all rows with a large frame. */
     private static final String TEXT_LIMIT_TEMPLATE =
-            "(CASE WHEN {1} > 1048576 AND {1} > 268435456 / {2} THEN error('54000: a window aggregate collects over 1 MiB for each of many rows; add PARTITION BY, or use GROUP BY and a join') ELSE {0} END)";
+            "(CASE WHEN {1} > 1048576 AND {1} > 268435456 / greatest({2}, {3}) THEN error('54000: a window aggregate collects over 1 MiB for each of many rows; add PARTITION BY, or use GROUP BY and a join') ELSE {0} END)";
 
     /** A frame clause, with the values of the offsets that its bounds have. */
     record Frame(WindowSpecification.Frame syntax, List<Expression> offsets) {}
@@ -97,7 +100,8 @@ final class WindowCalls {
                 List.of(value, separator),
                 SqlType.BIGINT,
                 false);
-        WindowCalls sizes = getInputCalls();
+        WindowCalls counts = getInputCalls();
+        WindowCalls sizes = counts.getInputCalls();
         Expression frameBytes = sizes.createSink(over)
                 .add(new AggregateCall(
                         context.createColumn(SqlType.BIGINT),
@@ -108,13 +112,19 @@ final class WindowCalls {
                         List.of()));
         Expression rowCount =
                 sizes.add("count", List.of(), new Over(over.partitionBy(), List.of(), null), SqlType.BIGINT);
+        // A vector can span many partitions.
+        Expression largeFrameCount = counts.add(
+                "count",
+                List.of(new Call("$large_frame", LARGE_FRAME_TEMPLATE, List.of(frameBytes), SqlType.INTEGER, false)),
+                new Over(List.of(), List.of(), null),
+                SqlType.BIGINT);
         List<Expression> arguments = new ArrayList<>(call.arguments());
         arguments.set(
                 0,
                 new Call(
                         "$limit_text_bytes",
                         TEXT_LIMIT_TEMPLATE,
-                        List.of(value, frameBytes, rowCount),
+                        List.of(value, frameBytes, rowCount, largeFrameCount),
                         value.type(),
                         true));
         return new AggregateCall(

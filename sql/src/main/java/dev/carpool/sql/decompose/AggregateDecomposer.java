@@ -29,6 +29,12 @@ import java.util.stream.IntStream;
  * AggregateBranch}es, so that {@code count(DISTINCT customer_id)} does not widen the fragment of a sum beside it.
  */
 final class AggregateDecomposer {
+    /** Each branch has a column for the operands of all others, so the residual grows with the square of their number. */
+    private static final int MAX_SEPARATE_BRANCH_COUNT = 32;
+
+    /** The limit after merging, above which the residual aggregates the input's rows. */
+    private static final int MAX_BRANCH_COUNT = 100;
+
     private final Decomposer decomposer;
     private final ColumnAllocator allocator;
 
@@ -75,8 +81,11 @@ final class AggregateDecomposer {
                         .anyMatch(call -> classifier.classify(call).needsOneGroupingSet())) {
             return isRepeatable ? splitGroupingSets(aggregate) : evaluateOnRows(original);
         }
-        Map<BranchKey, List<AggregateCall>> callsByBranch = groupCalls(aggregate, classifier);
-        return callsByBranch.size() > 1 && !isRepeatable
+        Map<BranchKey, List<AggregateCall>> callsByBranch = groupCalls(aggregate, classifier, false);
+        if (callsByBranch.size() > MAX_SEPARATE_BRANCH_COUNT) {
+            callsByBranch = groupCalls(aggregate, classifier, true);
+        }
+        return callsByBranch.size() > (isRepeatable ? MAX_BRANCH_COUNT : 1)
                 ? evaluateOnRows(original)
                 : combineBranches(aggregate, callsByBranch, classifier);
     }
@@ -86,7 +95,9 @@ final class AggregateDecomposer {
         return Relations.mapInputs(aggregate, input -> decomposer.rewrite(input, keepsDuplicates));
     }
 
-    private static Map<BranchKey, List<AggregateCall>> groupCalls(Aggregate aggregate, CallClassifier classifier) {
+    /** With mergesByColumns, calls that read the same columns share a branch, as those of a pivot do, except for percentiles. */
+    private static Map<BranchKey, List<AggregateCall>> groupCalls(
+            Aggregate aggregate, CallClassifier classifier, boolean mergesByColumns) {
         List<AggregateCall> calls =
                 aggregate.calls().stream().filter(call -> !isGrouping(call)).toList();
         // A branch may leave out the rows that its filter rejects, if the groups of those rows appear all the same.
@@ -97,7 +108,14 @@ final class AggregateDecomposer {
             CallStrategy strategy = classifier.classify(call);
             BranchKey key = new BranchKey(strategy, List.of(), List.of());
             AggregateCall branchCall = call;
-            if (strategy != CallStrategy.MEASURE && strategy != CallStrategy.SITE_DISTINCT_COUNT) {
+            boolean hasKeyOperands = strategy != CallStrategy.MEASURE && strategy != CallStrategy.SITE_DISTINCT_COUNT;
+            if (hasKeyOperands && mergesByColumns && strategy != CallStrategy.WEIGHTED_PERCENTILE) {
+                key = new BranchKey(
+                        strategy,
+                        List.copyOf(Relations.getColumns(
+                                Relations.streamOperands(call).toList())),
+                        List.of());
+            } else if (hasKeyOperands) {
                 branchCall = CallClassifier.moveCaseToFilter(call);
                 List<Expression> filter = CallClassifier.getConjuncts(branchCall);
                 if (hasAllGroups && filter.stream().noneMatch(Expressions::canFail)) {
