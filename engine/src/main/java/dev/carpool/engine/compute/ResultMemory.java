@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reserves the chunks of one evaluation while they grow. A worker cannot wait for memory, so an evaluation that does not
- * fit discards its chunks, waits until the largest result would fit, and runs again. It is thread-safe.
+ * fit discards its chunks, waits until the largest result would fit, and runs again. That reservation takes at most
+ * half of the pool, which excludes other large results and leaves the rest to scans and downloads. It is thread-safe.
  */
 final class ResultMemory {
     /** Chunks up to this fraction of the pool need no reservation. */
@@ -43,7 +44,7 @@ final class ResultMemory {
         try {
             return new ResultMemory(memory, 0).runAttempt(evaluation);
         } catch (PoolExhaustedException _) {
-            return new ResultMemory(memory, Math.clamp(maxResultBytes, 1, memory.getCapacityBytes()))
+            return new ResultMemory(memory, Math.clamp(maxResultBytes, 1, memory.getCapacityBytes() / 2))
                     .runAttempt(evaluation);
         }
     }

@@ -34,7 +34,7 @@ class ResultMemoryTest {
                 chunks = CompletableFuture.supplyAsync(
                         () -> reads.evaluator.evaluate(request, () -> false), Thread::startVirtualThread);
                 while (!chunks.isDone() && hasSpaceForResult(memory)) {
-                    Thread.yield();
+                    Thread.onSpinWait();
                 }
                 assertThat(chunks).isNotDone();
             }
@@ -60,6 +60,21 @@ class ResultMemoryTest {
         assertThat(reservedBytes).isEqualTo(2 * CAPACITY_BYTES);
         assertThat(attemptCount).hasValue(1);
         assertThat(memory.getReservedBytes()).isZero();
+    }
+
+    @Test
+    void aSecondAttemptLeavesHalfOfThePoolToOtherWork() {
+        MemoryPool memory = new MemoryPool(CAPACITY_BYTES);
+        MemoryPool.Reservation other = memory.reserve(Purpose.RESULT, CAPACITY_BYTES / 2);
+
+        long reservedBytes = ResultMemory.runEvaluation(memory, Long.MAX_VALUE, resultMemory -> {
+            try (other) {
+                resultMemory.addBytes(CAPACITY_BYTES / 4);
+            }
+            return memory.getReservedBytes();
+        });
+
+        assertThat(reservedBytes).isEqualTo(CAPACITY_BYTES / 2);
     }
 
     private static boolean hasSpaceForResult(MemoryPool memory) {
