@@ -73,7 +73,7 @@ public final class Namespaces {
 
     /** Returns this replica's state as a snapshot. */
     public RelationSnapshot takeSnapshot() {
-        return log.getTable().mapViews(RelationSnapshot::of);
+        return RelationSnapshot.takeFrom(log.getTable());
     }
 
     /** Returns the saved relations in this replica. */

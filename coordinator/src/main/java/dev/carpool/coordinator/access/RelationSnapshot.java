@@ -2,6 +2,8 @@ package dev.carpool.coordinator.access;
 
 import static dev.carpool.sql.value.SqlErrors.fail;
 
+import dev.carpool.coordinator.log.QueryTable;
+import dev.carpool.coordinator.log.Redefinitions;
 import dev.carpool.coordinator.log.ViewState;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.query.Namespace;
@@ -20,17 +22,26 @@ import java.util.stream.Stream;
  * @param version the snapshot version of the rows; Long.MAX_VALUE until a query has fixed it
  * @param acknowledgedVersion covers every row that was acknowledged before the first statement
  * @param uncertainNames the relations that were redefined while the first query ran, before or after its version
+ * @param redefinitions returns the latest ones of the log
  */
 public record RelationSnapshot(
-        ViewState state, LongSupplier maxVersion, long version, long acknowledgedVersion, Set<String> uncertainNames) {
+        ViewState state,
+        LongSupplier maxVersion,
+        long version,
+        long acknowledgedVersion,
+        Set<String> uncertainNames,
+        Supplier<Redefinitions> redefinitions) {
 
-    static RelationSnapshot of(ViewState state, LongSupplier maxVersion) {
-        return new RelationSnapshot(state, maxVersion, Long.MAX_VALUE, state.getTableVersion(), Set.of());
+    /** Returns the present state of a replica of the log. */
+    public static RelationSnapshot takeFrom(QueryTable table) {
+        return table.mapViews((state, maxVersion) -> new RelationSnapshot(
+                state, maxVersion, Long.MAX_VALUE, state.getTableVersion(), Set.of(), table::getRedefinitions));
     }
 
     /** Returns this snapshot at the version of a query that has read it. */
     public RelationSnapshot withVersion(long answerVersion) {
-        return new RelationSnapshot(state, maxVersion, answerVersion, acknowledgedVersion, uncertainNames);
+        return new RelationSnapshot(
+                state, maxVersion, answerVersion, acknowledgedVersion, uncertainNames, redefinitions);
     }
 
     /**
@@ -43,17 +54,22 @@ public record RelationSnapshot(
                 && (namespace.viewVersion() == 0 || namespace.viewVersion() == state.definitionVersion())) {
             return withVersion(answerVersion);
         }
+        Stream<String> changedNames = Stream.of(state.viewsByName(), namespace.views(), laterState.viewsByName())
+                .flatMap(views -> views.values().stream())
+                .filter(view ->
+                        !view.isTemporary() && (state.lacksDefinition(view) || laterState.lacksDefinition(view)))
+                .map(View::name);
+        // Both states have the same definition for a name that was swapped, and swapped back after answerVersion.
+        Redefinitions latest = redefinitions.get();
+        Stream<String> restoredNames =
+                laterState.viewsByName().keySet().stream().filter(name -> latest.isRedefinedAfter(name, answerVersion));
         return new RelationSnapshot(
                 laterState,
                 () -> 0,
                 answerVersion,
                 acknowledgedVersion,
-                Stream.of(state.viewsByName(), namespace.views(), laterState.viewsByName())
-                        .flatMap(views -> views.values().stream())
-                        .filter(view -> !view.isTemporary()
-                                && (state.lacksDefinition(view) || laterState.lacksDefinition(view)))
-                        .map(View::name)
-                        .collect(Collectors.toSet()));
+                Stream.concat(changedNames, restoredNames).collect(Collectors.toSet()),
+                redefinitions);
     }
 
     /** Throws unless the meaning of a {@link View#name} at this snapshot's version is known. */

@@ -17,7 +17,7 @@ sealed interface AnswerCheck {
      * After a commit at or below {@code version}, the query gets that commit's rows. The log cannot resolve names again, nor apply a
      * transaction's own changes, so such a query instead reads the last version before the commit.
      */
-    static AnswerCheck checkAnswer(Submission submission, long version, ViewState views) {
+    static AnswerCheck checkAnswer(Submission submission, long version, ViewState views, Redefinitions redefinitions) {
         RelationVersions versions = submission.relationVersions();
         Namespace namespace = submission.context().namespace();
         boolean lacksCommit = versions.maxVersion() != 0 && version > versions.maxVersion();
@@ -35,7 +35,10 @@ sealed interface AnswerCheck {
                 && versions.definitionVersion() != views.definitionVersion()
                 && (hasOtherRows
                         || namespace.views().values().stream()
-                                .anyMatch(view -> !view.isTemporary() && views.lacksDefinition(view)))) {
+                                .anyMatch(view -> !view.isTemporary()
+                                        && (views.lacksDefinition(view)
+                                                || redefinitions.isRedefinedAfter(
+                                                        view.name(), versions.maxVersion()))))) {
             return rewindQuery(submission);
         }
         return hasOtherRows

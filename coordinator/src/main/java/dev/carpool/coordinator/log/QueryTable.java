@@ -599,7 +599,7 @@ public final class QueryTable {
                     Math.max(latestAnsweredVersion, succeeded.answer().snapshotVersion());
             long version = succeeded.answer().snapshotVersion();
             Namespace namespace = submission.context().namespace();
-            switch (AnswerCheck.checkAnswer(submission, version, views)) {
+            switch (AnswerCheck.checkAnswer(submission, version, views, redefinitions)) {
                 case AnswerCheck.Fail failure ->
                     outcome = new Outcome.Failed(succeeded.completedAtMs(), failure.code(), failure.message());
                 case AnswerCheck.Rerun rerun -> {

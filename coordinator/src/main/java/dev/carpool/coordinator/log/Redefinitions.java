@@ -31,6 +31,11 @@ public record Redefinitions(long minVersion, Map<String, Long> versionsByName) {
         return versionsByName.getOrDefault(name, 0L);
     }
 
+    /** Returns whether a name was dropped or replaced above a snapshot version, even if it has its old definition again. */
+    public boolean isRedefinedAfter(String name, long version) {
+        return getVersion(name) > version;
+    }
+
     Redefinitions raiseMinVersion(long version) {
         Map<String, Long> remaining = new TreeMap<>(versionsByName);
         remaining.values().removeIf(nameVersion -> nameVersion <= version);

@@ -2,6 +2,7 @@ package dev.carpool.coordinator.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.carpool.coordinator.access.RelationSnapshot;
 import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
 import dev.carpool.coordinator.schedule.QueryScheduler.QueryOutcome;
 import dev.carpool.coordinator.schedule.ResultHandle;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.Test;
 /** The log checks a submission against the commits that its coordinator lacked. */
 class RelationVersionsTest {
     private static final View BUDGET = createTable("budget");
+    private static final View SPARE = createTable("spare");
 
     private final QueryTable log = new QueryTable();
 
@@ -81,6 +83,47 @@ class RelationVersionsTest {
         LongStream.range(200, 1300).forEach(version -> commitTable(BUDGET, version));
         assertThat(log.getViews().findMaxVersion(stateVersion)).hasValue(SavedTable.BEFORE_CREATION_VERSION);
         assertThat(maxVersion.getAsLong()).isEqualTo(199);
+    }
+
+    @Test
+    void queryIsReadBelowASwapThatIsUndoneBeforeItEnds() {
+        commitTable(BUDGET, 100);
+        commitTable(SPARE, 110);
+        long queryId = submitQuery(
+                        readNamespace(), RelationVersions.create(log.getViews().definitionVersion(), 0, null))
+                .orElseThrow()
+                .queryId();
+        swapTables(200);
+        swapTables(300);
+
+        assertThat(finishQuery(queryId, 250, 0)).isEmpty();
+        assertThat(((QueryRecord.Active) log.findQuery(queryId).orElseThrow())
+                        .submission()
+                        .pinnedVersion())
+                .isEqualTo(199);
+    }
+
+    @Test
+    void transactionDoesNotResolveANameThatWasSwappedBackAfterItsVersion() {
+        commitTable(BUDGET, 100);
+        commitTable(SPARE, 110);
+        RelationSnapshot start = RelationSnapshot.takeFrom(log);
+        swapTables(200);
+        swapTables(300);
+
+        assertThat(start.advanceTo(log.getViews(), Namespace.TABLES, 250).uncertainNames())
+                .containsExactlyInAnyOrder(BUDGET.name(), SPARE.name());
+        assertThat(start.advanceTo(log.getViews(), Namespace.TABLES, 300).uncertainNames())
+                .isEmpty();
+    }
+
+    private void swapTables(long version) {
+        Map<String, View> tables = log.getViews().viewsByName();
+        List<View> swapped = List.of(
+                tables.get(BUDGET.name()).withName(SPARE.schemaName(), SPARE.getLocalName()),
+                tables.get(SPARE.name()).withName(BUDGET.schemaName(), BUDGET.getLocalName()));
+        log.apply(new Command.SetTime(version), 1);
+        log.apply(new Command.ChangeViews(log.getViews().version(), List.of(), swapped, null, version), 1);
     }
 
     private static View createTable(String name) {
