@@ -31,10 +31,14 @@ class CongestedHubTest {
                 .isLessThanOrEqualTo(MAX_WAIT_RATIO);
     }
 
+    /** Every hub holds the burst's columns, so also sending its reads to the standbys would cost nothing on the site links. */
     @Test
     @ExpectedToFail(value = "congested_hub_delays_burst", withExceptions = AssertionError.class)
-    void congestionThatStartsWithABurstDoesNotDelayIt() {
-        assertThat(measureWaitRatio(hub -> hub.linkDelay = LINK_DELAY, Duration.ZERO))
+    void congestionThatStartsWithAWarmBurstDoesNotDelayIt() {
+        long waitNanos =
+                measureMedianWaitNanos(createWarmSimulation(), hub -> hub.linkDelay = LINK_DELAY, Duration.ZERO);
+
+        assertThat((double) waitNanos / measureMedianWaitNanos(createWarmSimulation(), _ -> {}, Duration.ZERO))
                 .isLessThanOrEqualTo(MAX_WAIT_RATIO);
     }
 
@@ -50,8 +54,18 @@ class CongestedHubTest {
                 / measureMedianWaitNanos(_ -> {}, timeBeforeBurst);
     }
 
-    private static long measureMedianWaitNanos(Consumer<TestingHubs.Hub> fault, Duration timeBeforeBurst) {
+    private static TestingSimulation createWarmSimulation() {
         TestingSimulation simulation = new TestingSimulation(1, 3, Map.of());
+        simulation.holdColumns("a");
+        return simulation;
+    }
+
+    private static long measureMedianWaitNanos(Consumer<TestingHubs.Hub> fault, Duration timeBeforeBurst) {
+        return measureMedianWaitNanos(new TestingSimulation(1, 3, Map.of()), fault, timeBeforeBurst);
+    }
+
+    private static long measureMedianWaitNanos(
+            TestingSimulation simulation, Consumer<TestingHubs.Hub> fault, Duration timeBeforeBurst) {
         simulation.hubs.transferTime = Duration.ofSeconds(1);
         fault.accept(simulation.hubs.hubs.get("hub-1"));
         simulation.runFor(timeBeforeBurst);
