@@ -71,7 +71,7 @@ final class ReferencePrefetcher {
                 Thread.sleep(POLL_INTERVAL);
                 if (wasConnected) {
                     startedAtNanos = OptionalLong.of(startedAtNanos.orElse(System.nanoTime()));
-                    references.updateFromHubs(chooseVersion());
+                    references.awaitUpdate(chooseVersion());
                 } else {
                     references.copyFromPeers();
                 }

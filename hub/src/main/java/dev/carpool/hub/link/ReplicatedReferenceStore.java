@@ -34,7 +34,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -66,10 +65,9 @@ final class ReplicatedReferenceStore implements ReferenceStore {
     private final TimeoutClock clock;
     private final Function<String, ? extends RpcCaller> hubByName;
     private final LiveTopology topology;
-    private final Map<Long, CompletableFuture<Snapshot>> pendingOpens = new ConcurrentHashMap<>();
 
-    /** Held while reading from peers, which never need it to answer. */
-    private final ReentrantLock peerLock = new ReentrantLock();
+    /** Peers never need it to answer, so two hubs can read from each other. */
+    private final VersionUpdateQueue updates = new VersionUpdateQueue(this::updateFromHubs);
 
     private final ReentrantLock siteLock = new ReentrantLock();
     private volatile boolean isSiteUnreachable;
@@ -199,31 +197,19 @@ final class ReplicatedReferenceStore implements ReferenceStore {
         if (needsConfirmation ? local.isConfirmed(version) : local.getToVersion() >= version) {
             return CompletableFuture.completedFuture(version).thenApply(this::createSnapshot);
         }
-        CompletableFuture<Snapshot> opened = pendingOpens.computeIfAbsent(
-                version,
-                _ -> CompletableFuture.supplyAsync(
-                        () -> {
-                            try {
-                                updateFromHubs(version);
-                                return createSnapshot(version);
-                            } finally {
-                                pendingOpens.remove(version);
-                            }
-                        },
-                        Thread::startVirtualThread));
+        CompletableFuture<Long> updated = updates.requestUpdate(version);
         if (local.findCopy() == null) {
-            return opened.copy();
+            return updated.thenApply(this::createSnapshot);
         }
-        return clock.addExtensibleTimeout(opened.copy(), UPDATE_TIMEOUT)
-                .exceptionallyComposeAsync(
-                        error -> {
-                            if (!(error instanceof TimeoutException)) {
-                                return CompletableFuture.failedFuture(error);
-                            }
-                            isSiteUnreachable = true;
-                            return CompletableFuture.completedFuture(createSnapshot(version));
-                        },
-                        Thread::startVirtualThread);
+        return clock.addExtensibleTimeout(updated, UPDATE_TIMEOUT)
+                .exceptionallyCompose(error -> {
+                    if (!(error instanceof TimeoutException)) {
+                        return CompletableFuture.failedFuture(error);
+                    }
+                    isSiteUnreachable = true;
+                    return CompletableFuture.completedFuture(version);
+                })
+                .thenApply(this::createSnapshot);
     }
 
     private Snapshot createSnapshot(long version) {
@@ -242,27 +228,27 @@ final class ReplicatedReferenceStore implements ReferenceStore {
         return new Snapshot(current, version, freshness.addUnreachableSites(unreachableSites));
     }
 
-    void updateFromHubs(long version) {
-        peerLock.lock();
-        try {
-            Deque<String> hubs = new ArrayDeque<>(getSourceHubs());
-            Set<String> deferredHubs = new HashSet<>();
-            while (!hubs.isEmpty() && !local.isConfirmed(version)) {
-                String hub = hubs.removeFirst();
-                if (hub.equals(hubName)) {
-                    updateFromSite(version);
-                } else if (local.findCopy() != null && !deferredHubs.contains(hub) && isSlow(hub)) {
-                    // Changes are cheap to read twice, unlike the first copy.
-                    deferredHubs.add(hub);
-                    hubs.addLast(hub);
-                } else {
-                    updateFromPeer(hub, version);
-                }
+    /** Blocks until the update to {@code version} has ended, however long it takes. */
+    void awaitUpdate(long version) {
+        updates.requestUpdate(version).join();
+    }
+
+    private void updateFromHubs(long version) {
+        Deque<String> hubs = new ArrayDeque<>(getSourceHubs());
+        Set<String> deferredHubs = new HashSet<>();
+        while (!hubs.isEmpty() && !local.isConfirmed(version)) {
+            String hub = hubs.removeFirst();
+            if (hub.equals(hubName)) {
+                updateFromSite(version);
+            } else if (local.findCopy() != null && !deferredHubs.contains(hub) && isSlow(hub)) {
+                // Changes are cheap to read twice, unlike the first copy.
+                deferredHubs.add(hub);
+                hubs.addLast(hub);
+            } else {
+                updateFromPeer(hub, version);
             }
-            isSiteUnreachable = !local.isConfirmed(version);
-        } finally {
-            peerLock.unlock();
         }
+        isSiteUnreachable = !local.isConfirmed(version);
     }
 
     /** Takes the copy, or a later one, from another hub, if one has it. Nothing crosses the link of site 0. */

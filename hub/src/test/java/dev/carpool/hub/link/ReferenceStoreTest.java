@@ -21,6 +21,9 @@ import dev.carpool.site.ledger.ByteLedger;
 import dev.carpool.storage.schema.SchemaParser;
 import dev.carpool.storage.version.Change;
 import dev.carpool.storage.version.TableLoader;
+import dev.carpool.transport.rpc.CallOptions;
+import dev.carpool.transport.rpc.RpcCaller;
+import dev.carpool.transport.rpc.RpcMethod;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,6 +36,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -382,6 +387,28 @@ class ReferenceStoreTest {
     }
 
     @Test
+    void versionsThatTimedOutBehindASlowUpdateDelayNoLaterVersion() {
+        open(2, cluster.commit(0, List.of(upsert("suppliers", 0, "NL"))));
+        CompletableFuture<Boolean> resumed = new CompletableFuture<>();
+        Set<Long> requestedVersions = ConcurrentHashMap.newKeySet();
+        cluster.peerDecorator = peer -> new DelayedPeer(peer, resumed, requestedVersions);
+        ReferenceStore references = cluster.getHub(2).links().getReferenceStore();
+        List<CompletableFuture<ReferenceSnapshot>> opens = IntStream.rangeClosed(1, 20)
+                .mapToObj(id -> references.open(cluster.commit(0, List.of(upsert("suppliers", id, "BE")))))
+                .toList();
+        opens.forEach(open -> assertThatThrownBy(open::join).hasCauseInstanceOf(SitesUnavailableException.class));
+        long latestVersion = cluster.commit(0, List.of(upsert("suppliers", 21, "DE")));
+
+        CompletableFuture<ReferenceSnapshot> latest = references.open(latestVersion);
+        resumed.complete(true);
+
+        assertThat(TestingLinkCluster.queryRows(
+                        cluster.getHub(2).database(), latest.join().getRelationSql("suppliers")))
+                .hasSize(22);
+        assertThat(requestedVersions).hasSize(2).contains(latestVersion);
+    }
+
+    @Test
     void aNewIncarnationOfTheSourceReplacesEveryCopy() {
         cluster.commit(0, List.of(upsert("products", 1, "tea", 1, "a")));
         long before = cluster.commit(1, List.of(upsert("sales", 1, 1, 1, "2026-01-01", 1, "1.00")));
@@ -454,5 +481,28 @@ class ReferenceStoreTest {
         cluster.startSite(0);
         cluster.getSite(0).store().getLifecycle().confirmRestore(Instant.MAX);
         waitUntil(() -> cluster.getGateway(0).getConnectedSites().containsAll(IntRanges.of(0, 1)));
+    }
+
+    /** Records the versions of the requests for changes, and sends them once {@code resumed} has completed. */
+    private record DelayedPeer(RpcCaller peer, CompletableFuture<?> resumed, Set<Long> requestedVersions)
+            implements RpcCaller {
+        @Override
+        public String getPeerName() {
+            return peer.getPeerName();
+        }
+
+        @Override
+        public <Q, R> CompletableFuture<R> call(RpcMethod<Q, R> method, Q request, CallOptions options) {
+            if (!(request instanceof ReferenceProtocol.PeerRequest changes)) {
+                return peer.call(method, request, options);
+            }
+            requestedVersions.add(changes.requiredVersion());
+            return resumed.thenCompose(_ -> peer.call(method, request, options));
+        }
+
+        @Override
+        public <Q> CompletableFuture<Void> send(RpcMethod<Q, ?> method, Q request, CallOptions options) {
+            return peer.send(method, request, options);
+        }
     }
 }

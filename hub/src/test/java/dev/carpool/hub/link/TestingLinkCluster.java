@@ -78,6 +78,9 @@ final class TestingLinkCluster implements AutoCloseable {
 
     volatile boolean admitsCopies = true;
 
+    /** Wraps the caller of each call between hubs. */
+    volatile UnaryOperator<RpcCaller> peerDecorator = UnaryOperator.identity();
+
     record Hub(
             Database database,
             SiteLinks links,
@@ -141,7 +144,7 @@ final class TestingLinkCluster implements AutoCloseable {
                 database,
                 new MemoryPool(1 << 30),
                 handlers,
-                peer -> getPeerClient(config, peer),
+                peer -> peerDecorator.apply(getPeerClient(config, peer)),
                 new TimeoutClock(clock::getNanos));
         ValueReporter<Boolean> useReporter = ReportHubUse.createReporter(handlers);
         RpcServer server = RpcServer.start("127.0.0.1", 0, RpcOptions.of(config), handlers);
