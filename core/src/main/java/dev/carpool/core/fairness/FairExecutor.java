@@ -17,6 +17,7 @@ public final class FairExecutor implements AutoCloseable {
     private final ExecutorService threads;
     private final FairQueue<Task<?>> queue = new FairQueue<>(System::nanoTime);
     private final int workerCount;
+    private volatile int extraWorkerCount;
 
     /** The tasks that have yet to enter the queue. Virtual threads that block on a monitor resume singly, and out of the queue's order. */
     private final Queue<Task<?>> inbox = new ConcurrentLinkedQueue<>();
@@ -61,18 +62,24 @@ public final class FairExecutor implements AutoCloseable {
         return task.result;
     }
 
-    public synchronized int getWorkerCount() {
-        return workerCount + queue.getExtraWorkerCount();
+    /** Every read calls it, so it takes no lock. */
+    public int getWorkerCount() {
+        return workerCount + extraWorkerCount;
     }
 
     /** See {@link FairQueue#setExtraWorkerCount}. */
     public synchronized void setExtraWorkerCount(int count) {
+        extraWorkerCount = count;
         queue.setExtraWorkerCount(count);
         startThreads();
     }
 
     public synchronized int getRunningCount() {
         return queue.getRunningCount();
+    }
+
+    public synchronized int getWaitingCount() {
+        return queue.getWaitingCount();
     }
 
     /** Returns how many more tasks of a user would start at once. */

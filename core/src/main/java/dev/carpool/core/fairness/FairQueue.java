@@ -172,10 +172,6 @@ public final class FairQueue<T> {
         extraWorkerCount = count;
     }
 
-    public int getExtraWorkerCount() {
-        return extraWorkerCount;
-    }
-
     /** Returns the first waiting task that passes the filter and for which a thread is free, or null. */
     public @Nullable Entry findStartable(int workerCount, BiPredicate<Share, T> filter) {
         return findFirst(lane -> hasFreeThread(lane, countWorkers(lane, workerCount)), filter);

@@ -12,6 +12,7 @@ import dev.carpool.engine.aggregate.ReadPlan;
 import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.engine.scan.ComputeContext;
 import dev.carpool.engine.scan.ScanSource;
+import dev.carpool.engine.scan.Shape;
 import dev.carpool.engine.selection.AggregateBuilder;
 import dev.carpool.engine.selection.AggregateCheckpoints;
 import dev.carpool.engine.selection.AggregateSelector;
@@ -29,7 +30,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -65,7 +68,10 @@ final class Materialization {
         return opened;
     }
 
-    /** Returns null if no aggregate can serve the request's rows of a table. */
+    /**
+     * Returns null if no aggregate can serve the request's rows of a table. After a restart, it blocks until the saved aggregates
+     * that may serve them are loaded, unless the rows are few.
+     */
     @Nullable
     TablePlanner findPlanner(ScanSource.StoredRows table, FragmentEvaluator.Request request, RequestTasks tasks) {
         AggregateDefinition fragment = request.fragment();
@@ -75,7 +81,6 @@ final class Materialization {
                 || !AggregateFormat.isMaintainable(table, fragment.measures())) {
             return null;
         }
-        getCheckpoints().ifPresent(AggregateCheckpoints::awaitLoad);
         Map<Integer, SiteSnapshot> snapshots = new HashMap<>();
         Map<Integer, SiteRows> rowsBySite = new LinkedHashMap<>();
         long version = 0;
@@ -87,6 +92,14 @@ final class Materialization {
             version = snapshot.version();
             snapshots.put(input.siteId(), snapshot);
             rowsBySite.put(input.siteId(), input.getRows(table.table()));
+        }
+        AggregateCheckpoints opened = checkpoints;
+        if (opened != null && opened.isLoading()) {
+            if (rowsBySite.values().stream().mapToLong(SiteRows::countRows).sum()
+                    < builder.sizes().minTaskRows()) {
+                return null;
+            }
+            opened.awaitAggregates(createSavedFilter(table, fragment, rowsBySite.keySet()), tasks::throwIfStopped);
         }
         // An aggregate may look up more than the fragment does.
         ScanSource.StoredRows withReferences = request.references() != null
@@ -129,7 +142,6 @@ final class Materialization {
     }
 
     void advance(ComputeContext context, ReplicaSource replicas, long version) {
-        getCheckpoints().ifPresent(AggregateCheckpoints::awaitLoad);
         selector.recurrences.countVersion();
         long deadlineNanos = System.nanoTime() + MAX_MAINTENANCE_DELAY.toNanos();
         Function<String, Inputs> getInputs =
@@ -178,6 +190,14 @@ final class Materialization {
         getCheckpoints().ifPresent(AggregateCheckpoints::close);
         selector.close();
         aggregates.clear();
+    }
+
+    private static Predicate<AggregateDescription> createSavedFilter(
+            ScanSource.StoredRows table, AggregateDefinition fragment, Set<Integer> siteIds) {
+        Shape shape = Shape.of(fragment, table.date());
+        return saved -> saved.definition().source().equals(fragment.source())
+                && siteIds.stream().anyMatch(saved.siteIds()::contains)
+                && saved.getShape(table.date()).covers(shape);
     }
 
     private Optional<AggregateCheckpoints> getCheckpoints() {

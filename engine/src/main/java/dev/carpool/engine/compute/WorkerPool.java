@@ -96,7 +96,11 @@ public final class WorkerPool implements AutoCloseable {
         Priority priority = getPriority();
         double rowCount = totalRowCount / Math.max(1, priority.queryCount());
         long delayNanos = (long) ((double) MAX_DELAY_NANOS * rowCount / (rowCount + HALF_DELAY_ROW_COUNT));
-        return submitTask(WorkOwner.getCurrent(), TaskClass.BULK, getArrivalRank(priority) + delayNanos, work);
+        return submitTask(
+                WorkOwner.getCurrent(),
+                TaskClass.BULK,
+                getArrivalRank(WorkOwner.getCurrent(), priority) + delayNanos,
+                work);
     }
 
     /** Blocks the calling thread until the work has run. */
@@ -159,6 +163,12 @@ public final class WorkerPool implements AutoCloseable {
         return executor.countIdleWorkers(WorkOwner.getCurrent().share(), getTaskClass(TaskClass.BULK));
     }
 
+    /** Returns the numbers of running and waiting tasks of all owners, for a log. */
+    public String describeLoad() {
+        return "running_task_count=%d, waiting_task_count=%d"
+                .formatted(executor.getRunningCount(), executor.getWaitingCount());
+    }
+
     /** Returns whether every worker runs a task, of any owner. */
     public boolean isSaturated() {
         return executor.getRunningCount() >= workerCount;
@@ -185,7 +195,7 @@ public final class WorkerPool implements AutoCloseable {
 
     /** Short tasks go by the arrival of their query, so the last step of one query precedes the first step of a later one. */
     private <T> CompletableFuture<T> submitShort(WorkOwner owner, Supplier<T> work) {
-        return submitTask(owner, TaskClass.SHORT, Long.MIN_VALUE / 2 + getArrivalRank(getPriority()), work);
+        return submitTask(owner, TaskClass.SHORT, Long.MIN_VALUE / 2 + getArrivalRank(owner, getPriority()), work);
     }
 
     private <T> CompletableFuture<T> submitTask(WorkOwner owner, TaskClass classInBurst, long rank, Supplier<T> work) {
@@ -200,9 +210,13 @@ public final class WorkerPool implements AutoCloseable {
         });
     }
 
-    /** The age is bounded, because a background thread can keep the priority of the query that started it. */
-    private long getArrivalRank(Priority priority) {
-        return Math.max(priority.arrivalNanos() - startNanos, System.nanoTime() - startNanos - MAX_DELAY_NANOS);
+    /**
+     * A query keeps its position through all of its stages, or each would wait for the whole backlog again. The age of the node's own
+     * work is bounded, because a background thread can keep the priority of the query that started it.
+     */
+    private long getArrivalRank(WorkOwner owner, Priority priority) {
+        long rank = priority.arrivalNanos() - startNanos;
+        return owner.share().isUser() ? rank : Math.max(rank, System.nanoTime() - startNanos - MAX_DELAY_NANOS);
     }
 
     /** Returns the priority of the calling thread. */

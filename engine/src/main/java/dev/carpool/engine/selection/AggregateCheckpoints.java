@@ -1,6 +1,7 @@
 package dev.carpool.engine.selection;
 
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.Lists;
 import dev.carpool.core.aggregate.Source;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.CatalogSnapshot;
@@ -14,12 +15,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,8 +35,10 @@ import org.slf4j.LoggerFactory;
 public final class AggregateCheckpoints {
     private static final Logger LOG = LoggerFactory.getLogger(AggregateCheckpoints.class);
 
-    /** Reads wait this long for the load, which is far cheaper than their scans of the rows. */
-    private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(20);
+    /** Reads wait for a load, which is far cheaper than their scans of the rows, until it has read nothing for this long. */
+    private static final Duration STALL_TIMEOUT = Duration.ofSeconds(20);
+
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
     private static final int LOAD_CONCURRENCY = 4;
 
@@ -39,10 +46,21 @@ public final class AggregateCheckpoints {
     private final MaterializedAggregates aggregates;
     private final AggregateFiles files;
     private final CompletableFuture<Boolean> loaded = new CompletableFuture<>();
-    private final CompletableFuture<Boolean> loadedOrTimedOut =
-            loaded.copy().completeOnTimeout(false, LOAD_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    private final CompletableFuture<List<Load>> loads = new CompletableFuture<>();
     private final AtomicReference<List<AggregateDescription>> savedDescriptions = new AtomicReference<>(List.of());
     private volatile boolean isClosed;
+
+    /** The load of one saved aggregate. {@code ended} completes also after a failure. */
+    private static final class Load {
+        final AggregateFiles.Entry entry;
+        final AtomicBoolean isStarted = new AtomicBoolean();
+        final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+        volatile boolean isAwaited;
+
+        Load(AggregateFiles.Entry entry) {
+            this.entry = entry;
+        }
+    }
 
     public AggregateCheckpoints(
             Catalog catalog, MaterializedAggregates aggregates, WorkerPool workers, Path directory) {
@@ -52,7 +70,7 @@ public final class AggregateCheckpoints {
     }
 
     /**
-     * Loads the saved aggregates in the background, the most valuable first. Call it once.
+     * Loads the saved aggregates in the background, first those that reads await, and otherwise the most valuable. Call it once.
      *
      * @param getInputs returns the inputs of a table at any version
      */
@@ -63,14 +81,29 @@ public final class AggregateCheckpoints {
             } catch (IOException | RuntimeException e) {
                 LOG.warn("Cannot load the saved aggregates, so they will be built again: {}", e.toString());
             } finally {
+                loads.complete(List.of());
                 loaded.complete(true);
             }
         });
     }
 
-    /** Blocks until the load has ended, or {@link #LOAD_TIMEOUT} has passed since its start. */
+    /** Blocks until all aggregates are loaded, or the load has stalled. */
     public void awaitLoad() {
-        loadedOrTimedOut.join();
+        awaitWhileReading(loaded, () -> {});
+    }
+
+    /**
+     * Blocks until the matching aggregates are loaded, or the load has stalled.
+     *
+     * @param checkCancellation throws if the caller no longer waits
+     */
+    public void awaitAggregates(Predicate<AggregateDescription> filter, Runnable checkCancellation) {
+        awaitWhileReading(loads, checkCancellation);
+        List<Load> awaited = loads.getNow(List.of()).stream()
+                .filter(load -> !load.ended.isDone() && filter.test(load.entry.description()))
+                .toList();
+        awaited.forEach(load -> load.isAwaited = true);
+        awaited.forEach(load -> awaitWhileReading(load.ended, checkCancellation));
     }
 
     public boolean isLoading() {
@@ -113,10 +146,12 @@ public final class AggregateCheckpoints {
                 .map(AggregateFiles.Entry::description)
                 .filter(description -> description.idleMillis() < MaterializedAggregates.MAINTENANCE_TIMEOUT.toMillis())
                 .toList());
-        long loadedCount = entries.stream()
-                .gather(Gatherers.mapConcurrent(LOAD_CONCURRENCY, entry -> tryLoad(entry, getInputs)))
-                .filter(isLoaded -> isLoaded)
-                .count();
+        List<Load> allLoads = Lists.map(entries, Load::new);
+        loads.complete(allLoads);
+        long loadedCount = Stream.generate(() -> allLoads)
+                .limit(LOAD_CONCURRENCY)
+                .gather(Gatherers.mapConcurrent(LOAD_CONCURRENCY, shared -> runLoads(shared, getInputs)))
+                .reduce(0L, Long::sum);
         if (!entries.isEmpty()) {
             LOG.info(
                     "Loaded the saved aggregates: savedCount={}, loadedCount={}, byteCount={}, millis={}",
@@ -124,6 +159,39 @@ public final class AggregateCheckpoints {
                     loadedCount,
                     aggregates.getByteCount(),
                     (System.nanoTime() - startNanos) / 1_000_000);
+        }
+    }
+
+    /** Runs loads that no other thread has started until there is none, and returns how many have succeeded. */
+    private long runLoads(List<Load> shared, Function<String, Inputs> getInputs) {
+        long loadedCount = 0;
+        for (Optional<Load> next; (next = claimNextLoad(shared)).isPresent(); ) {
+            try {
+                loadedCount += tryLoad(next.get().entry, getInputs) ? 1 : 0;
+            } finally {
+                next.get().ended.complete(true);
+            }
+        }
+        return loadedCount;
+    }
+
+    private static Optional<Load> claimNextLoad(List<Load> shared) {
+        for (boolean requiresReader : List.of(true, false)) {
+            for (Load load : shared) {
+                if ((load.isAwaited || !requiresReader) && !load.isStarted.getAndSet(true)) {
+                    return Optional.of(load);
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    private void awaitWhileReading(CompletableFuture<?> future, Runnable checkCancellation) {
+        while (!future.isDone() && isLoading() && files.hasReadWithin(STALL_TIMEOUT)) {
+            checkCancellation.run();
+            future.thenApply(_ -> true)
+                    .completeOnTimeout(false, POLL_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
+                    .join();
         }
     }
 

@@ -22,6 +22,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -56,6 +57,7 @@ final class AggregateFiles {
     private final Map<MaterializedAggregate, SavedState> savedStates = Collections.synchronizedMap(new WeakHashMap<>());
 
     private @Nullable Manifest savedManifest;
+    private volatile long lastReadNanos = System.nanoTime();
 
     private record Manifest(int formatVersion, CatalogSnapshot.Id catalogId, List<Entry> entries) {}
 
@@ -93,6 +95,11 @@ final class AggregateFiles {
         } catch (NoSuchFileException e) {
             return List.of();
         }
+    }
+
+    /** Returns whether a chunk was read, or this instance was created, within a duration. */
+    boolean hasReadWithin(Duration duration) {
+        return System.nanoTime() - lastReadNanos < duration.toNanos();
     }
 
     /** Reads an aggregate on the workers. Throws {@link CarpoolException} if its file is missing or damaged. */
@@ -261,6 +268,7 @@ final class AggregateFiles {
             byte[] chunk = new byte[extent.length()];
             file.seek(extent.offset());
             file.readFully(chunk);
+            lastReadNanos = System.nanoTime();
             if (Checksums.computeCrc32c(chunk) != extent.checksum()) {
                 throw new IOException("The chunk at offset=%d does not match its checksum".formatted(extent.offset()));
             }

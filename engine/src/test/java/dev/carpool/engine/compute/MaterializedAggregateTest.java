@@ -51,6 +51,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -111,6 +112,25 @@ class MaterializedAggregateTest {
         }
     }
 
+    /** Blocks the load of each saved aggregate until {@code resumed} has completed. */
+    private record DelayedReplicas(ReplicaSource replicas, CompletableFuture<?> resumed) implements ReplicaSource {
+        @Override
+        public List<IntRanges> getShards() {
+            return replicas.getShards();
+        }
+
+        @Override
+        public @Nullable SiteSnapshot findSite(int siteId, long version) {
+            return replicas.findSite(siteId, version);
+        }
+
+        @Override
+        public @Nullable LookupTables findReferences(long version) {
+            resumed.join();
+            return replicas.findReferences(version);
+        }
+    }
+
     @AfterEach
     void close() {
         reads.close();
@@ -164,6 +184,36 @@ class MaterializedAggregateTest {
         assertThat(listFiles(directory)).isEqualTo(files);
         save(checkpoints, 100);
         assertThat(listFiles(directory)).isEmpty();
+    }
+
+    @Test
+    void onlyTheReadsThatASavedAggregateServesWaitForItsLoad(@TempDir Path directory) {
+        AggregateCheckpoints checkpoints = restart(directory);
+        materialize(BY_CATEGORY);
+        save(checkpoints, Long.MAX_VALUE);
+        replaceEvaluator(256 << 20, new TaskSizes(1, 1, 1, 50, 1, 1), NEVER);
+        CompletableFuture<Boolean> resumed = new CompletableFuture<>();
+        reads.evaluator.openCheckpoints(new DelayedReplicas(replicas, resumed), directory);
+        try {
+            reads.evaluator.advance(replicas, replicas.getVersion());
+            assertMatchesSql(createRead("SELECT sum(on_hand) FROM stock", ALL_SITES), replicas.getVersion());
+            double scannedCount = reads.countScannedRows("segment");
+            Read served = createRead(BY_CATEGORY, ALL_SITES);
+            AtomicInteger checkCount = new AtomicInteger();
+
+            // A read that waits keeps checking for its cancellation, so the load resumes only during the wait.
+            List<byte[]> chunks = reads.evaluator.evaluate(replicas.findRequest(served, replicas.getVersion()), () -> {
+                if (checkCount.incrementAndGet() == 3 && reads.countScannedRows("segment") == scannedCount) {
+                    resumed.complete(true);
+                }
+                return false;
+            });
+
+            reads.assertMatchesSql(served, replicas.getSnapshot(replicas.getVersion()), chunks);
+            assertThat(reads.countScannedRows("segment")).isEqualTo(scannedCount);
+        } finally {
+            resumed.complete(true);
+        }
     }
 
     /** Only an intact manifest tells which aggregates to build again. */

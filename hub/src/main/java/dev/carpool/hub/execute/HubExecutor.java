@@ -172,8 +172,8 @@ public final class HubExecutor implements AutoCloseable {
     private void logStalledWindows(Resources resources) {
         describeStalledWindows()
                 .ifPresent(description -> LOG.info(
-                        "Windows are unfinished: idle_worker_count={}, reserved_mib={}, capacity_mib={}, busy_sites={}, oldest={}",
-                        resources.workers.getIdleCount(),
+                        "Windows are unfinished: {}, reserved_mib={}, capacity_mib={}, busy_sites={}, oldest={}",
+                        resources.workers.describeLoad(),
                         resources.memory.getReservedBytes() >> 20,
                         resources.memory.getCapacityBytes() >> 20,
                         gateway.getBusySites(),

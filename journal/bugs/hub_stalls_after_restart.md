@@ -1,0 +1,26 @@
+# hub_stalls_after_restart
+
+**Found by:** the [run at 640 sites](../where-the-time-goes.md#why-the-last-ones-were-last-and-what-stands-in-the-way), whose logs are gone. **Its cause is not proven, and it has not been repeated.**
+
+**Symptom:** After a restart of all nodes, one hub read little for 180 s. It logged idle workers, 4.5 GB of reserved memory, one long residual, and stalled reads of a few sites with retained aggregates.
+
+## What the log meant
+
+7 sites and two hubs on four busy cores were killed in a burst, lost their page cache, and were restarted. The hubs logged the same: `idle_worker_count=4` of 4, and reads of single sites that were 35 s old. Thread dumps showed over 150 tasks waiting for those workers.
+
+- The log counted the threads that its own, idle account could start, since a light user overtakes a heavy one. It now has the running and the waiting tasks.
+- The reserved memory was that of the materialized aggregates, as it probably was at 640 sites, where they took 4 to 4.7 GB.
+
+So that hub was probably not blocked, but had a backlog.
+
+## Causes and fixes
+
+| Cause | Fix | Test, which fails without it |
+| --- | --- | --- |
+| Reads waited for all saved aggregates, but for at most 20 s. Loading took up to 61 s, half of it for the standby's shard. The burst then scanned rows and built the aggregates again, on the workers and the disk that the load needed. | A read waits only for the aggregates that can serve it, which are loaded first, and for as long as the load makes progress. A small read and a version's maintenance do not wait. | `MaterializedAggregateTest.onlyTheReadsThatASavedAggregateServesWaitForItsLoad` |
+| A query's age counted for at most 20 s in the order of tasks. Behind a longer backlog, each of its stages queued anew. A read of a retained aggregate has up to three stages before its scan, and the dumps had the old reads in those. | A user's query keeps its position. | `WorkerPoolTest.laterStageOfAnOldQueryPrecedesTheBacklogOfNewerOnes` |
+| Every read took the workers' monitor to count them. One dump had 77 threads blocked there. | The count is volatile. | None |
+
+**What failed on the way:** The first guess was that the residual's reservation had blocked the reads. By the pool's rules, 4.5 of 13 GB cannot.
+
+**Cost:** After a restart, a large read waits for a slow load instead of scanning.
