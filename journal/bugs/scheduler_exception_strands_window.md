@@ -8,7 +8,7 @@
 
 **Fix:** The compiler refuses a fragment's expression of over 350 levels with 54001. An error while a query gets its attempt fails that query. An error while a window is resolved, planned or dispatched runs its queries again in windows of an eighth of the size, until the cause is alone.
 
-**What failed on the way:** Restarting the scheduler after any uncaught error was rejected unbuilt: the same query would end each new one. An error in another callback, such as the handling of a hub's reply, still ends only at the queries' timeouts.
+**What failed on the way:** Restarting the scheduler after any uncaught error was rejected unbuilt: the same query would end each new one. [Other callbacks](failed_event_strands_queries.md) followed later.
 
 **Cost:** A merged expression of 351 to about 490 levels used to work. After a planning error, queries now pass the batcher again instead of being bisected at once.
 

@@ -11,13 +11,13 @@ public final class PeriodicTasks {
 
     private PeriodicTasks() {}
 
-    /** Like {@link ScheduledExecutorService#scheduleWithFixedDelay}, but logs an exception and runs {@code task} again. */
+    /** Like {@link ScheduledExecutorService#scheduleWithFixedDelay}, but logs an exception or an error and runs {@code task} again. */
     public static void scheduleTask(
             ScheduledExecutorService timer, Runnable task, long initialDelay, long delay, TimeUnit unit) {
         Runnable guarded = () -> {
             try {
                 task.run();
-            } catch (RuntimeException e) {
+            } catch (RuntimeException | Error e) {
                 if (!timer.isShutdown()) {
                     LOG.warn("A periodic task failed; retrying after delay_ms={}", unit.toMillis(delay), e);
                 }

@@ -12,12 +12,14 @@ import org.junit.jupiter.api.Test;
 
 final class PeriodicTasksTest {
     @Test
-    void taskRunsAgainAfterAnException() throws InterruptedException {
-        CountDownLatch remainingRuns = new CountDownLatch(2);
+    void taskRunsAgainAfterAnExceptionAndAfterAnError() throws InterruptedException {
+        CountDownLatch remainingRuns = new CountDownLatch(3);
         Runnable task = () -> {
             remainingRuns.countDown();
-            if (remainingRuns.getCount() > 0) {
+            if (remainingRuns.getCount() == 2) {
                 throw new UncheckedIOException(new IOException("Too many open files"));
+            } else if (remainingRuns.getCount() == 1) {
+                throw new StackOverflowError();
             }
         };
         try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {

@@ -2,6 +2,7 @@ package dev.carpool.coordinator.cluster;
 
 import dev.carpool.coordinator.loop.EventLoop;
 import dev.carpool.coordinator.loop.HubCalls;
+import dev.carpool.coordinator.loop.IndependentSteps;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.config.ClusterStateSettings;
@@ -334,10 +335,8 @@ public final class ClusterMonitor implements ClusterState {
 
         @Override
         public void onFailure(String hub, Failure failure) {
-            addTask(() -> {
-                listener.onHubFailure(hub, failure);
-                calls.failCalls(hub, failure);
-            });
+            addTask(() -> listener.onHubFailure(hub, failure));
+            addTask(() -> calls.failCalls(hub, failure));
         }
 
         private void addTask(Runnable task) {
@@ -352,7 +351,7 @@ public final class ClusterMonitor implements ClusterState {
             pendingTasks.clear();
             loop.execute(() -> {
                 if (!isClosed) {
-                    tasks.forEach(Runnable::run);
+                    IndependentSteps.runForEach(tasks, Runnable::run);
                 }
             });
         }

@@ -1,6 +1,7 @@
 package dev.carpool.coordinator.log;
 
 import dev.carpool.coordinator.CoordinatorPeers;
+import dev.carpool.transport.PeriodicTasks;
 import dev.carpool.transport.rpc.Empty;
 import dev.carpool.transport.rpc.MethodId;
 import dev.carpool.transport.rpc.Priority;
@@ -68,7 +69,7 @@ final class ElectionTimer implements AutoCloseable {
             return;
         }
         peers.getHandlers().register(GET_STATE, (_, _) -> getState());
-        var _ = timer.scheduleWithFixedDelay(this::runTick, 0, TICK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
+        PeriodicTasks.scheduleTask(timer, this::runTick, 0, TICK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     @Override

@@ -72,12 +72,12 @@ public final class HubCalls {
 
     /** Fails every outstanding call to a hub. */
     public void failCalls(String hub, Failure failure) {
-        for (Call call : List.copyOf(outstanding)) {
+        IndependentSteps.runForEach(List.copyOf(outstanding), call -> {
             if (call.hub.equals(hub) && outstanding.contains(call)) {
                 call.cancel();
                 call.onFailure.accept(failure);
             }
-        }
+        });
     }
 
     /** Drops the outstanding calls without cancelling them, so that the next leader can take over the running queries. */

@@ -79,7 +79,7 @@ final class QueryRunner implements AutoCloseable {
                 log.awaitEntry(POLL_INTERVAL);
                 try {
                     runStep();
-                } catch (RuntimeException e) {
+                } catch (RuntimeException | StackOverflowError e) {
                     LOG.error("Cannot run the active queries; retrying", e);
                 }
             }

@@ -33,6 +33,8 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A window while the hubs execute it. Each hub gets its tasks in one request, and each attempt ends on its own.
@@ -41,6 +43,8 @@ import org.jspecify.annotations.Nullable;
  * not delivered, and the residuals that it was to merge start again elsewhere, on the same plan and version.
  */
 final class DispatchedWindow implements Attempt.Execution {
+    private static final Logger LOG = LoggerFactory.getLogger(DispatchedWindow.class);
+
     /** A query whose inputs arrive with an older snapshot runs again at a newer version. */
     private static final Duration RERUN_AGE = Duration.ofSeconds(45);
 
@@ -212,12 +216,14 @@ final class DispatchedWindow implements Attempt.Execution {
         if (hasReplaced(hub)) {
             return;
         }
-        if (failure.code() == ErrorCode.CONNECTION_FAILURE
-                && !getAttemptsAt(hub).isEmpty()) {
-            context.listener.onHubLost(hub);
-        }
-        replaceHub(hub, failure);
-        sendTasks();
+        runStep(() -> {
+            if (failure.code() == ErrorCode.CONNECTION_FAILURE
+                    && !getAttemptsAt(hub).isEmpty()) {
+                context.listener.onHubLost(hub);
+            }
+            replaceHub(hub, failure);
+            sendTasks();
+        });
     }
 
     @Override
@@ -393,7 +399,8 @@ final class DispatchedWindow implements Attempt.Execution {
                     HubMethods.RUN_TASKS,
                     request,
                     CONTROL_TIMEOUT,
-                    _ -> handleAcknowledgement(tasks, request.replacements().size()),
+                    _ -> runStep(() ->
+                            handleAcknowledgement(tasks, request.replacements().size())),
                     failure -> handleCallFailure(hub, failure));
         } else {
             awaitOutcomes(hub, tasks, HubMethods.RUN_TASKS, request);
@@ -411,7 +418,7 @@ final class DispatchedWindow implements Attempt.Execution {
                 reply -> {
                     tasks.awaitingCallCount--;
                     if (!hasReplaced(hub)) {
-                        applyOutcomes(hub, tasks, reply);
+                        runStep(() -> applyOutcomes(hub, tasks, reply));
                     }
                 },
                 failure -> {
@@ -494,6 +501,16 @@ final class DispatchedWindow implements Attempt.Execution {
                 residual.steps(),
                 SiteExclusion.insertSites(residual.finalSql(), attempt.key.excludedSites()),
                 residual.finalFragmentIndexes());
+    }
+
+    /** After an exception it is unknown which calls are outstanding, so the unfinished attempts run again, in smaller windows. */
+    private void runStep(Runnable step) {
+        try {
+            step.run();
+        } catch (RuntimeException | StackOverflowError e) {
+            LOG.error("Window failed: window_id={}", placed.windowId, e);
+            failRuns(_ -> true, Failure.from(e));
+        }
     }
 
     private void failRuns(Predicate<Run> isAffected, Failure failure) {

@@ -2,7 +2,9 @@ package dev.carpool.coordinator.schedule;
 
 import dev.carpool.coordinator.cluster.ClusterState;
 import dev.carpool.coordinator.loop.EventLoop;
+import dev.carpool.coordinator.loop.IndependentSteps;
 import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
+import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
@@ -19,9 +21,13 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Plans resolved windows, dispatches them to the hubs, and passes their replies to the {@link QueryTracker}. */
 final class WindowDispatcher implements DispatchedWindow.Listener {
+    private static final Logger LOG = LoggerFactory.getLogger(WindowDispatcher.class);
+
     private final Catalog catalog;
     private final QueryBatcher batcher;
     private final QueryTracker tracker;
@@ -119,11 +125,23 @@ final class WindowDispatcher implements DispatchedWindow.Listener {
     }
 
     void handleHubFailure(String hub, Failure failure) {
-        List.copyOf(openWindows.values()).forEach(window -> window.handleHubFailure(hub, failure));
+        IndependentSteps.runForEach(List.copyOf(openWindows.values()), window -> window.handleHubFailure(hub, failure));
     }
 
     @Override
     public void onReply(PlacedWindow placed, Attempt attempt, RunQuery.Reply reply, String resultId, long sentAtNanos) {
+        List<PendingQuery> members = List.copyOf(attempt.members);
+        try {
+            applyReply(placed, attempt, reply, resultId, sentAtNanos);
+        } catch (RuntimeException | StackOverflowError e) {
+            // The attempt may have ended already, so only its queries can be reached.
+            LOG.error("Cannot apply a hub's reply: query_id={}", attempt.queryId, e);
+            members.forEach(query -> query.outcome.completeExceptionally(CarpoolException.from(e)));
+        }
+    }
+
+    private void applyReply(
+            PlacedWindow placed, Attempt attempt, RunQuery.Reply reply, String resultId, long sentAtNanos) {
         switch (reply) {
             case RunQuery.Completed completed -> {
                 reporter.recordCompletion(placed, attempt);

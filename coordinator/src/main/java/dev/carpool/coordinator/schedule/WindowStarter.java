@@ -1,6 +1,7 @@
 package dev.carpool.coordinator.schedule;
 
 import dev.carpool.coordinator.cluster.ClusterState;
+import dev.carpool.coordinator.loop.IndependentSteps;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -78,8 +79,11 @@ final class WindowStarter {
             announcer.recordDemand();
         }
         firstKind = kind.getOther();
-        announcer.runStep();
+        // The queries have left the batcher, so nothing else would start them.
+        IndependentSteps.runAll(announcer::runStep, () -> resolveWindows(queries, kind));
+    }
 
+    private void resolveWindows(List<PendingQuery> queries, Window.Kind kind) {
         tracker.getWindowBuilder().createWindows(queries, kind, isBurst(queries, kind)).stream()
                 .map(this::prioritizeDayQueries)
                 .forEach(window -> tracker.runWindowStep(

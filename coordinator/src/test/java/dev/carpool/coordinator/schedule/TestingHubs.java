@@ -78,6 +78,9 @@ final class TestingHubs implements HubCaller {
     /** The residual that fails the whole request in which it arrives. */
     static final String UNDECODABLE_SQL = "SELECT undecodable()";
 
+    /** The residual whose outcome makes the leader's event throw. */
+    static final String MALFORMED_REPLY_SQL = "SELECT malformed_reply()";
+
     /** The residual that fails likewise if a key query has restricted its fragment. */
     static final String FAILING_IF_RESTRICTED_SQL = "SELECT 1 / (count(*) - 1)";
 
@@ -832,6 +835,10 @@ final class TestingHubs implements HubCaller {
                 || (run.residualSql().equals(FAILING_IF_RESTRICTED_SQL)
                         && literalsByResultId.containsKey(run.resultId()))) {
             throw new CarpoolException(ErrorCode.DIVISION_BY_ZERO, "division by zero");
+        }
+        if (run.residualSql().equals(MALFORMED_REPLY_SQL)) {
+            return new RunQuery.Failed(
+                    Failure.of(ErrorCode.CHECK_VIOLATION, "malformed").withFragmentIndex(Integer.MAX_VALUE));
         }
         answers.put(run.resultId(), new Answer(run.residualSql(), version, sitesByInput, holders));
         List<RunQuery.InputProfile> profiles = run.inputs().stream()

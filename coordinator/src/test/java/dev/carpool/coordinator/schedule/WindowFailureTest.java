@@ -26,6 +26,11 @@ class WindowFailureTest {
     }
 
     @Test
+    void queryWhoseOutcomeMakesTheSchedulerThrowFailsAlone() {
+        verifyIsolation(TestingSimulation.createQuery(TestingHubs.MALFORMED_REPLY_SQL, Sites.ALL, "a"));
+    }
+
+    @Test
     void queryThatOverflowsTheSchedulersStackFailsAlone() {
         Expression condition = new Expression.Column("a", SqlType.INTEGER);
         for (int depth = 0; depth < 200_000; depth++) {

@@ -52,12 +52,17 @@ final class PartialResultSender {
     void pushPartialResult(PartialResult partialResult, String hub) {
         Subscription subscription = new Subscription(partialResult, hub);
         if (subscriptions.add(subscription)) {
-            var _ = readMetered(partialResult)
-                    .whenComplete((aggregateRows, error) -> deliverReply(
-                            subscription,
-                            error == null
-                                    ? aggregateRows.dropLargeChunks().toReply(dispatchedAtNanos)
-                                    : toFailedReply(error)));
+            var _ = CompletableFuture.completedFuture(partialResult)
+                    .thenCompose(this::readMetered)
+                    .thenApply(aggregateRows -> aggregateRows.dropLargeChunks().toReply(dispatchedAtNanos))
+                    .exceptionally(PartialResultSender::toFailedReply)
+                    .thenAccept(reply -> deliverReply(subscription, reply))
+                    .whenComplete((_, error) -> {
+                        if (error != null) {
+                            // The receiver repeats an overdue request, which a remaining subscription would ignore.
+                            subscriptions.remove(subscription);
+                        }
+                    });
         }
     }
 

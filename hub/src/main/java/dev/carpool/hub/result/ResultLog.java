@@ -244,7 +244,7 @@ public final class ResultLog implements AutoCloseable {
                         writeBatch(batch);
                     }
                 }
-            } catch (IOException | InterruptedException e) {
+            } catch (IOException | InterruptedException | RuntimeException e) {
                 LOG.error("Result log write failed: directory={}", options.directory, e);
                 // After a failed write or fsync the file's tail is unknown, so later pages go to a new segment.
                 closeChannel();
