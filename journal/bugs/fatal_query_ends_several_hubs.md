@@ -20,4 +20,4 @@ It stays open for a fatal *fragment*. Every hub that holds one of the query's si
 
 **Cost:** A query that has lost two merge hubs waits for up to 15 s for one of them.
 
-**Test:** `PoisonQueryDetectorTest.fatalResidualEndsOnlyTwoOfManyHubs` and `repetitionsOfAFatalStatementEndNoHubForAnHour`. `fatalScanEndsAtMostTwoHubs` is expected to fail. It replaces `fatalQueryEndsOnlyOneHub`, whose bound the argument above excludes. Its model of the hubs ended all of them whatever the leader had sent, so no fix could pass it. It now ends only those that evaluate a fragment of the query, with the same bound.
+**Test:** `PoisonQueryDetectorTest.fatalResidualEndsOnlyTwoOfManyHubs` and `repetitionsOfAFatalStatementEndNoHubForAnHour`. `fatalScanEndsAtMostTwoHubs` is expected to fail. It replaces `fatalQueryEndsOnlyOneHub`, whose bound the argument above excludes. Its model of the hubs ended all of them whatever the leader had sent, so no fix could pass it. It now ends only those that evaluate a fragment of the query, with the same bound. It also requires the query's error, since never running the query would have passed.

@@ -12,4 +12,4 @@
 
 **Cost:** A query that ends hubs without a trace ends up to four more of them. A lone harmless query still fails at its seventh killed hub, or if three of its hubs stay down.
 
-**Test:** `SchedulerSimulationTest.answersAQueryAfterThreeUnrelatedCrashes`, `CrashSuspectsTest.answersALoneQueryAfterSixKills`, `failsAQueryWhoseHubsReportNoFault` and `ProcessFileTest`. `CrashSuspectsTest.answersALoneQueryAfterSevenKills` is expected to fail.
+**Test:** `SchedulerSimulationTest.answersAQueryAfterThreeUnrelatedCrashes`, `CrashSuspectsTest.answersALoneQueryAfterSixKills`, `failsAQueryWhoseHubsReportNoFault` and `ProcessFileTest`. `PoisonQueryDetectorTest.answersALoneQueryAfterTwentyKills` and `answersALoneQueryWhoseMergeHubsStayDown` are expected to fail. They replace a test of seven kills, which a larger constant would have passed.

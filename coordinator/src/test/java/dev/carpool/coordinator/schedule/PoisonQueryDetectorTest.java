@@ -10,6 +10,8 @@ import dev.carpool.protocol.Failure;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,8 +59,30 @@ class PoisonQueryDetectorTest {
 
     @Test
     @ExpectedToFail(value = "unrelated_crashes_fail_query", withExceptions = AssertionError.class)
-    void answersALoneQueryAfterSevenKills() {
-        assertAnsweredAfterKills(2, 7);
+    void answersALoneQueryAfterTwentyKills() {
+        assertAnsweredAfterKills(2, 20);
+    }
+
+    @Test
+    @ExpectedToFail(value = "unrelated_crashes_fail_query", withExceptions = AssertionError.class)
+    void answersALoneQueryWhoseMergeHubsStayDown() {
+        TestingSimulation simulation = new TestingSimulation(1, 8, Map.of());
+        simulation.hubs.transferTime = Duration.ofSeconds(40);
+        Submission submission = simulation.submit("SELECT 1", Sites.ALL);
+        Set<String> runningHubs = new TreeSet<>(simulation.hubs.hubs.keySet());
+        for (int crash = 0; crash < 3; crash++) {
+            simulation.runFor(Duration.ofSeconds(20));
+            String mergeHub = runningHubs.stream()
+                    .filter(hub -> simulation.hubs.hubs.get(hub).windows.values().stream()
+                            .anyMatch(window -> !window.runs.isEmpty()))
+                    .findFirst()
+                    .orElseThrow();
+            runningHubs.remove(mergeHub);
+            simulation.hubs.crashHub(mergeHub);
+        }
+        simulation.runFor(Duration.ofMinutes(2));
+
+        assertThat(submission.outcome).isCompleted();
     }
 
     private static void assertAnsweredAfterKills(int hubCount, int killCount) {
@@ -118,8 +142,10 @@ class PoisonQueryDetectorTest {
     @ExpectedToFail(value = "fatal_query_ends_several_hubs", withExceptions = AssertionError.class)
     void fatalScanEndsAtMostTwoHubs() {
         TestingSimulation simulation = new TestingSimulation(1, 3, Map.of());
-        simulation.submit(TestingHubs.FATAL_SCAN_SQL, Sites.ALL);
+        Submission fatal = simulation.submit(TestingHubs.FATAL_SCAN_SQL, Sites.ALL);
         simulation.runFor(Duration.ofSeconds(30));
+
+        assertIdentified(fatal);
 
         assertThat(simulation.hubs.fatallyEndedHubs).hasSizeLessThanOrEqualTo(2);
     }
