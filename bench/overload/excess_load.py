@@ -64,8 +64,31 @@ class Scenario:
             goodput_per_s = await self.run_overload("excess", self.heavy, self.arguments.multiple * peak_per_s, normal_p99_s)
             self.cluster.require(goodput_per_s >= 0.8 * peak_per_s, f"{goodput_per_s=} is at least 80% of {peak_per_s=}")
             await self.measure_peak()
+        if "doubling" in self.arguments.cases:
+            await self.run_doubling(peak_per_s, normal_p99_s)
         if "raw" in self.arguments.cases:
             await self.run_overload("raw", self.raw, self.arguments.raw_rate, normal_p99_s)
+
+    async def run_doubling(self, peak_per_s: float, normal_p99_s: float) -> None:
+        """Doubles the load until queries are refused, keeps it for two more intervals, and stops it."""
+        rate_per_s = peak_per_s / 2
+        while True:
+            print_figures("doubling", offered_per_s=round(rate_per_s))
+            summaries = await self.report_intervals("doubling", self.heavy.run_open_loop(rate_per_s, REPORT_INTERVAL_S))
+            if {"refused", "unsent"} & summaries.get("heavy", {}).keys():
+                break
+            rate_per_s *= 2
+        summaries = await self.report_intervals("refusing", self.heavy.run_open_loop(rate_per_s, 2 * REPORT_INTERVAL_S))
+        answers_per_s = sum(summaries["heavy"].get(result, 0) for result in ("succeeded", "stale")) / (2 * REPORT_INTERVAL_S)
+        require = self.cluster.require
+        require(answers_per_s >= 0.8 * peak_per_s, f"doubling: {answers_per_s=} is at least 80% of {peak_per_s=}")
+        for name, client in (("light", self.light), ("heavy", self.heavy)):
+            await client.run_query()
+            outcome = client.outcomes[-1]
+            wait_s = round(outcome.end - outcome.start, 2)
+            print_figures("next_query", user=name, result=outcome.result, wait_s=wait_s)
+            require(outcome.result == "succeeded" and wait_s <= max(1, 2 * normal_p99_s), f"doubling: {name}'s next query is prompt")
+            await self.report_intervals("doubling_drain", self.heavy.await_outcomes())
 
     async def measure_peak(self) -> float:
         start = time.monotonic()
@@ -126,7 +149,7 @@ class Scenario:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     add_cluster_arguments(parser)
-    parser.add_argument("--cases", nargs="*", choices=["excess", "raw"], default=["excess", "raw"])
+    parser.add_argument("--cases", nargs="*", choices=["excess", "doubling", "raw"], default=["excess", "raw"])
     parser.add_argument("--burst-size", type=int, default=2000)
     parser.add_argument("--distinct-count", type=int, default=2000, help="the workload's statements, which repeat")
     parser.add_argument("--warm-up-seconds", type=int, default=180)
