@@ -66,6 +66,8 @@ final class TestingScheduler implements ResultReader, AutoCloseable {
     /** The version at which an offline site holds the queries that accept it, or 0. */
     volatile long fallbackVersion;
 
+    volatile Duration clockLead = Duration.ZERO;
+
     volatile boolean isHolding;
     volatile Duration lastHeldTimeout = Duration.ZERO;
     volatile long stalenessMs;
@@ -93,6 +95,11 @@ final class TestingScheduler implements ResultReader, AutoCloseable {
             @Override
             public void updateMembership(Membership membership) {
                 membershipVersion = membership.version();
+            }
+
+            @Override
+            public Duration getClockLead() {
+                return clockLead;
             }
 
             @Override

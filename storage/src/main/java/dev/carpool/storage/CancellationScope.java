@@ -1,5 +1,7 @@
 package dev.carpool.storage;
 
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -18,6 +20,13 @@ public final class CancellationScope {
         BooleanSupplier isOuterCancelled = IS_CANCELLED.orElse(() -> false);
         return ScopedValue.where(IS_CANCELLED, () -> isCancelled.getAsBoolean() || isOuterCancelled.getAsBoolean())
                 .call(body::get);
+    }
+
+    /** Throws QUERY_CANCELED if the calling thread's scope is cancelled. Work outside DuckDB calls it between its steps. */
+    public static void throwIfCancelled() {
+        if (IS_CANCELLED.isBound() && IS_CANCELLED.get().getAsBoolean()) {
+            throw new CarpoolException(ErrorCode.QUERY_CANCELED, "the statement was interrupted");
+        }
     }
 
     /** Like {@link Database#call}, but fails with QUERY_CANCELED if the calling thread's scope is cancelled meanwhile. */

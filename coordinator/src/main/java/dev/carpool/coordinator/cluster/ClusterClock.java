@@ -36,6 +36,8 @@ public final class ClusterClock {
     /** {@link #getVersionMicros} less the monotonic clock, at the latest report. */
     private volatile @Nullable Long versionOffsetMicros;
 
+    private volatile long leadMicros;
+
     /** A hub is contradicted if its clock is far ahead of at least half of its connected sites. */
     private record Report(
             boolean isContradicted,
@@ -74,6 +76,7 @@ public final class ClusterClock {
             agreedOffsetMicros = ownMicros - getMonotonicMicros();
         }
         versionOffsetMicros = getVersionMicros() - getMonotonicMicros();
+        leadMicros = ownMicros - Math.min(ownMicros, getEarliestMicros());
     }
 
     void removeHub(String hub) {
@@ -115,6 +118,11 @@ public final class ClusterClock {
     public OptionalLong findVersionMicros() {
         Long offset = versionOffsetMicros;
         return offset == null ? OptionalLong.empty() : OptionalLong.of(offset + getMonotonicMicros());
+    }
+
+    /** Returns how far the leader's clock was ahead of the slowest hub's at the latest report. Any thread may call it. */
+    public Duration getLead() {
+        return Duration.of(leadMicros, ChronoUnit.MICROS);
     }
 
     /** Returns the slowest clock among the leader's and the hubs'. */

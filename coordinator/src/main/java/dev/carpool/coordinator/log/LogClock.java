@@ -30,7 +30,7 @@ public final class LogClock {
         offsetMicros = epochMicros - getMonotonicMicros();
     }
 
-    long getEpochMicros() {
+    public long getEpochMicros() {
         long ownMicros = ChronoUnit.MICROS.between(Instant.EPOCH, wallClock.instant());
         Long offset = offsetMicros;
         if (offset == null) {

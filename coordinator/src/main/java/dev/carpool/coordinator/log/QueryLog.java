@@ -91,11 +91,21 @@ public final class QueryLog implements AutoCloseable {
     /**
      * The local state of an active query.
      *
-     * @param appliedAtNanos when this node learned of the query, or an earlier process did. Timeouts count from it, so
-     *     clock skew cannot shorten them while the node runs.
+     * @param appliedAtNanos when this process learned of the query. Timeouts count from it, so clock skew cannot shorten
+     *     them while the node runs.
+     * @param isRecovered whether this process found the query in the log at its start
      * @param completion completes on the thread that applies entries, once the query is no longer active
      */
-    public record Watch(QueryRecord.Active query, long appliedAtNanos, CompletableFuture<Boolean> completion) {
+    public record Watch(
+            QueryRecord.Active query, long appliedAtNanos, boolean isRecovered, CompletableFuture<Boolean> completion) {
+        /** Returns the part of the timeout that has passed. {@code nowMs} counts only for a recovered query. */
+        public Duration getAge(long nowMs) {
+            Duration localAge = Duration.ofNanos(System.nanoTime() - appliedAtNanos);
+            return isRecovered
+                    ? localAge.plus(RecoveredQueries.getUsedTimeout(query.submission(), nowMs - localAge.toMillis()))
+                    : localAge.plusMillis(query.submission().resolveTiming().admissionMs());
+        }
+
         /** Returns whether the query stopped being active within the timeout. */
         public boolean awaitCompletion(Duration timeout) {
             try {
@@ -540,14 +550,7 @@ public final class QueryLog implements AutoCloseable {
 
     private Watch getOrCreateWatch(QueryRecord.Active query) {
         return watchesByQueryId.computeIfAbsent(
-                query.queryId(),
-                _ -> new Watch(query, System.nanoTime() - getRecoveredAge(query).toNanos(), new CompletableFuture<>()));
-    }
-
-    private Duration getRecoveredAge(QueryRecord.Active query) {
-        return hasCaughtUp()
-                ? Duration.ZERO
-                : RecoveredQueries.getUsedTimeout(query.submission(), System.currentTimeMillis());
+                query.queryId(), _ -> new Watch(query, System.nanoTime(), !hasCaughtUp(), new CompletableFuture<>()));
     }
 
     private void completeWatch(long queryId) {

@@ -12,6 +12,7 @@ final class RecoveredQueries {
     /** Returns the part of a query's timeout that passed before this process saw the query. */
     static Duration getUsedTimeout(Submission submission, long nowMs) {
         long maxUsedMs = Math.max(0, submission.timeoutMs() - MIN_REMAINING_TIME.toMillis());
-        return Duration.ofMillis(Math.clamp(nowMs - submission.submittedAtMs(), 0, maxUsedMs));
+        return Duration.ofMillis(Math.clamp(
+                nowMs - submission.submittedAtMs() - submission.resolveTiming().clockOffsetMs(), 0, maxUsedMs));
     }
 }

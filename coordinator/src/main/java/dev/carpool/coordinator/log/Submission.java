@@ -3,6 +3,8 @@ package dev.carpool.coordinator.log;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.carpool.coordinator.roles.Authorization;
 import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
 import dev.carpool.core.fairness.Share;
 import dev.carpool.core.fairness.UserLimits;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param pinnedVersion the exact snapshot version to read, or 0 for the newest
  * @param isPast whether pinnedVersion is the user's as_of_version
  * @param authorization null while no role exists and none is set, when the namespace has the privileges of the user's definition
+ * @param timing null if neither of its values is significant
  */
 public record Submission(
         String userName,
@@ -38,8 +41,19 @@ public record Submission(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Authorization authorization,
         UserLimits limits,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable QueryLabel label,
-        RelationVersions relationVersions) {
+        RelationVersions relationVersions,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Timing timing) {
     private static final int CHARACTERS_PER_SLOT = 8192;
+
+    /**
+     * What the timeout needs beside the time of the log entry.
+     *
+     * @param admissionMs the part of the timeout that passed before the entry was appended
+     * @param clockOffsetMs how far the clock that gave submittedAtMs was behind the cluster's time
+     */
+    public record Timing(long admissionMs, long clockOffsetMs) {
+        private static final Timing NONE = new Timing(0, 0);
+    }
 
     public Submission {
         relationVersions = Objects.requireNonNullElse(relationVersions, RelationVersions.NONE);
@@ -49,6 +63,42 @@ public record Submission(
         exclusion = Objects.requireNonNullElse(exclusion, SiteExclusion.NONE);
         // Submissions in version 1 of the query log have no submitted_at_ms.
         submittedAtMs = submittedAtMs == 0 ? context.nowMicros() / 1000 : submittedAtMs;
+    }
+
+    /** Creates a submission without a {@link Timing}. */
+    public Submission(
+            String userName,
+            String idempotencyKey,
+            String sql,
+            ExplainMode explainMode,
+            QueryContext context,
+            long minVersion,
+            long pinnedVersion,
+            boolean isPast,
+            SiteExclusion exclusion,
+            long timeoutMs,
+            long submittedAtMs,
+            @Nullable Authorization authorization,
+            UserLimits limits,
+            @Nullable QueryLabel label,
+            RelationVersions relationVersions) {
+        this(
+                userName,
+                idempotencyKey,
+                sql,
+                explainMode,
+                context,
+                minVersion,
+                pinnedVersion,
+                isPast,
+                exclusion,
+                timeoutMs,
+                submittedAtMs,
+                authorization,
+                limits,
+                label,
+                relationVersions,
+                null);
     }
 
     /** Creates a submission that no role or limit affects. */
@@ -112,7 +162,8 @@ public record Submission(
                 authorization,
                 limits,
                 label,
-                newVersions);
+                newVersions,
+                timing);
     }
 
     /** Returns this submission with the {@link RelationVersions#maxVersion}. */
@@ -146,7 +197,39 @@ public record Submission(
                 authorization,
                 newLimits,
                 label,
-                relationVersions);
+                relationVersions,
+                timing);
+    }
+
+    public Submission withTiming(Timing newTiming) {
+        return newTiming.equals(resolveTiming())
+                ? this
+                : new Submission(
+                        userName,
+                        idempotencyKey,
+                        sql,
+                        explainMode,
+                        context,
+                        minVersion,
+                        pinnedVersion,
+                        isPast,
+                        exclusion,
+                        timeoutMs,
+                        submittedAtMs,
+                        authorization,
+                        limits,
+                        label,
+                        relationVersions,
+                        newTiming);
+    }
+
+    public Timing resolveTiming() {
+        return Objects.requireNonNullElse(timing, Timing.NONE);
+    }
+
+    public CarpoolException createTimeoutError() {
+        return new CarpoolException(
+                ErrorCode.QUERY_CANCELED, "canceling statement due to statement timeout: timeout_ms=" + timeoutMs);
     }
 
     public Share getShare() {

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.carpool.coordinator.log.Attachment;
 import dev.carpool.coordinator.log.Submission;
+import dev.carpool.core.CpuStarvation;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.fairness.FairExecutor;
@@ -14,15 +15,22 @@ import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.sql.QueryDescription;
 import dev.carpool.sql.SqlCompiler;
+import dev.carpool.storage.CancellationScope;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the compiler on one platform thread per core, fairly by user. Admission and the connection limit bound its queue. */
 final class CompilerPool implements AutoCloseable {
+    /** Even a simple query can take seconds in a process that has just started, and is then still acknowledged. */
+    static final Duration MIN_TIMEOUT = Duration.ofSeconds(10);
+
     private static final long STACK_BYTES = 16 << 20;
     private static final long ADMITTED_RANK = -1;
     private static final Duration ADMITTED_EXPIRY = Duration.ofSeconds(10);
@@ -34,6 +42,7 @@ final class CompilerPool implements AutoCloseable {
     private final FairExecutor executor = new FairExecutor(
             Runtime.getRuntime().availableProcessors(),
             Thread.ofPlatform().daemon().stackSize(STACK_BYTES).name("compiler-", 0));
+    private final Duration minTimeout;
     private volatile Current current;
 
     /**
@@ -96,6 +105,11 @@ final class CompilerPool implements AutoCloseable {
     }
 
     CompilerPool(Catalog catalog) {
+        this(catalog, MIN_TIMEOUT);
+    }
+
+    CompilerPool(Catalog catalog, Duration minTimeout) {
+        this.minTimeout = minTimeout;
         current = new Current(catalog.getSnapshot());
         catalog.subscribe(snapshot -> current = new Current(snapshot));
     }
@@ -114,8 +128,7 @@ final class CompilerPool implements AutoCloseable {
         return Optional.ofNullable(used.admitted.asMap().remove(submission))
                 .or(() -> used.findCached(submission))
                 .map(CompletableFuture::completedFuture)
-                .orElseGet(() -> CompletableFuture.supplyAsync(
-                        () -> current.decodeOrCompile(submission), getExecutor(submission.getShare(), rank)))
+                .orElseGet(() -> startCompilation(submission, rank, () -> current.decodeOrCompile(submission)))
                 .whenComplete((_, _) -> used.forwarded.removeAttachment(submission));
     }
 
@@ -130,8 +143,15 @@ final class CompilerPool implements AutoCloseable {
         }
         return used.findCached(submission)
                 .map(compiled -> CompletableFuture.completedFuture(new Admission(compiled)))
-                .orElseGet(() -> CompletableFuture.supplyAsync(
-                        () -> current.compileForLeader(submission), getExecutor(submission.getShare())));
+                .orElseGet(() -> startCompilation(submission, 0, () -> current.compileForLeader(submission)));
+    }
+
+    /** Keeps the result of {@link #compileForAdmission} for the form in which its submission enters the log. */
+    void moveAdmission(Submission compiled, Submission logged) {
+        if (!logged.equals(compiled)) {
+            Cache<Submission, CompiledQuery> admitted = current.admitted;
+            Optional.ofNullable(admitted.asMap().remove(compiled)).ifPresent(query -> admitted.put(logged, query));
+        }
     }
 
     void addAttachment(Attachment attachment) {
@@ -151,7 +171,7 @@ final class CompilerPool implements AutoCloseable {
                 .findDescription(sql, context)
                 .map(CompletableFuture::completedFuture)
                 .orElseGet(() -> CompletableFuture.supplyAsync(
-                        () -> current.compiler.describe(sql, context), getExecutor(DESCRIPTION_SHARE)));
+                        () -> current.compiler.describe(sql, context), getExecutor(DESCRIPTION_SHARE, 0)));
     }
 
     @Override
@@ -160,16 +180,24 @@ final class CompilerPool implements AutoCloseable {
     }
 
     private CompletableFuture<CompiledQuery> compileWith(SqlCompiler compiler, Submission submission) {
-        return CompletableFuture.supplyAsync(
-                () -> compiler.compile(submission.sql(), submission.context()), getExecutor(submission.getShare()));
+        return startCompilation(submission, 0, () -> compiler.compile(submission.sql(), submission.context()));
+    }
+
+    /** The future fails at the submission's timeout. The compilation then stops, or does not start. */
+    private <T> CompletableFuture<T> startCompilation(Submission submission, long rank, Supplier<T> compilation) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        return result.completeAsync(
+                        () -> CancellationScope.call(result::isDone, compilation),
+                        getExecutor(submission.getShare(), rank))
+                .orTimeout(
+                        Math.max(submission.timeoutMs(), minTimeout.toMillis() * CpuStarvation.getFactor()),
+                        TimeUnit.MILLISECONDS)
+                .exceptionallyCompose(error -> CompletableFuture.failedFuture(
+                        error instanceof TimeoutException ? submission.createTimeoutError() : error));
     }
 
     private static int countCharacters(Submission submission, CompiledQuery compiled) {
         return Math.clamp(submission.getLength() + compiled.residualSql().length(), 0, Integer.MAX_VALUE);
-    }
-
-    private Executor getExecutor(Share share) {
-        return getExecutor(share, 0);
     }
 
     private Executor getExecutor(Share share, long rank) {

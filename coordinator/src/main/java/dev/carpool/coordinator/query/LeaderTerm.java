@@ -106,20 +106,18 @@ final class LeaderTerm implements AutoCloseable {
 
     private void startQuery(QueryRecord.Active query, QueryLog.Watch watch) {
         QueryScheduler.UsageMeter meter = new QueryScheduler.UsageMeter();
+        long startNanos = System.nanoTime();
+        Duration timeout = getRemainingTime(query, watch);
         var _ = compiler.compile(query.submission())
                 .thenCompose(compiled -> executeQuery(query, compiled, true, watch, meter))
                 .exceptionallyCompose(error -> CarpoolException.from(error).getCode() == ErrorCode.DATE_KEY_OUT_OF_RANGE
                         ? compiler.compileWithoutDateKeys(query.submission())
                                 .thenCompose(compiled -> executeQuery(query, compiled, false, watch, meter))
                         : CompletableFuture.failedFuture(error))
-                .orTimeout(
-                        getRemainingTime(query, watch)
-                                .plus(TIMEOUT_GRACE_PERIOD)
-                                .toNanos(),
-                        TimeUnit.NANOSECONDS)
+                .orTimeout(timeout.plus(TIMEOUT_GRACE_PERIOD).toNanos(), TimeUnit.NANOSECONDS)
                 .exceptionally(error -> {
                     CarpoolException failure = error instanceof TimeoutException
-                            ? createTimeoutError(query)
+                            ? query.submission().createTimeoutError()
                             : CarpoolException.from(error);
                     if (failure.getCode() == ErrorCode.INTERNAL_ERROR && isRunning(watch)) {
                         LOG.warn("Query {} failed", query.queryId(), failure);
@@ -128,7 +126,15 @@ final class LeaderTerm implements AutoCloseable {
                     return createFailure(
                             query, translateMissingFile(query.submission(), failure), usage.cost(), usage.waits());
                 })
-                .thenAccept(finish -> commitOutcome(query, finish, watch));
+                .thenAccept(finish -> {
+                    if (finish.outcome() instanceof Outcome.Failed
+                            && isRunning(watch)
+                            && hasTimedOutEarly(query, watch, timeout, startNanos)) {
+                        RETRY_EXECUTOR.execute(() -> startQuery(query, watch));
+                    } else {
+                        commitOutcome(query, finish, watch);
+                    }
+                });
     }
 
     /** The replaced rows of a saved table are kept only within a limit. */
@@ -144,13 +150,6 @@ final class LeaderTerm implements AutoCloseable {
                                 .formatted(submission.pinnedVersion()),
                         error)
                 : error;
-    }
-
-    private static CarpoolException createTimeoutError(QueryRecord.Active query) {
-        return new CarpoolException(
-                ErrorCode.QUERY_CANCELED,
-                "canceling statement due to statement timeout: timeout_ms="
-                        + query.submission().timeoutMs());
     }
 
     private Command.Finish createFailure(
@@ -249,14 +248,14 @@ final class LeaderTerm implements AutoCloseable {
             Command.Finish next = getRemainingTime(query, watch).isZero()
                     ? createFailure(
                             query,
-                            createTimeoutError(query),
+                            query.submission().createTimeoutError(),
                             command.outcome().cost(),
                             command.outcome().waits())
                     : command;
             RETRY_EXECUTOR.execute(() -> commitOutcome(query, next, watch));
             return;
         }
-        Duration duration = Duration.ofNanos(System.nanoTime() - watch.appliedAtNanos());
+        Duration duration = getAge(watch);
         var _ = log.append(command).whenComplete((_, error) -> {
             if (error != null) {
                 // Any other error means that the log can never hold this outcome.
@@ -282,9 +281,21 @@ final class LeaderTerm implements AutoCloseable {
         return !isClosed && !watch.completion().isDone();
     }
 
-    private static Duration getRemainingTime(QueryRecord.Active query, QueryLog.Watch watch) {
-        Duration remaining = Duration.ofMillis(query.submission().timeoutMs())
-                .minusNanos(System.nanoTime() - watch.appliedAtNanos());
+    /** The submission is dated by the fastest credible clock and the present by the slowest, so an offset never shortens a timeout. */
+    private Duration getAge(QueryLog.Watch watch) {
+        return watch.getAge(clock.millis() - scheduler.getClockLead().toMillis());
+    }
+
+    /** A recovered query starts before the hubs have reported their clocks, which may show that it had more time than {@code timeout}. */
+    private boolean hasTimedOutEarly(
+            QueryRecord.Active query, QueryLog.Watch watch, Duration timeout, long startNanos) {
+        long expectedNanos = Math.max(0, timeout.toNanos() - (System.nanoTime() - startNanos));
+        return watch.isRecovered()
+                && getRemainingTime(query, watch).minusNanos(expectedNanos).compareTo(TIMEOUT_GRACE_PERIOD) > 0;
+    }
+
+    private Duration getRemainingTime(QueryRecord.Active query, QueryLog.Watch watch) {
+        Duration remaining = Duration.ofMillis(query.submission().timeoutMs()).minus(getAge(watch));
         return remaining.isNegative() ? Duration.ZERO : remaining;
     }
 }

@@ -205,6 +205,7 @@ final class QuerySubmitter {
             RelationVersions versions,
             String key) {
         User user = requester.user();
+        long startNanos = System.nanoTime();
         long latestVersion =
                 ChronoUnit.MICROS.between(Instant.EPOCH, clock.instant()) + TimeUnit.MICROSECONDS.convert(maxClockSkew);
         if (request.minVersion() > latestVersion) {
@@ -230,7 +231,8 @@ final class QuerySubmitter {
                         UserLimits.DEFAULT,
                         request.label(),
                         versions)
-                .withLimits(UserLimits.parse(user.settings()));
+                .withLimits(UserLimits.parse(user.settings()))
+                .withTiming(new Submission.Timing(0, getClockOffsetMs()));
         admission.reserveSlots(submission);
         try {
             CompilerPool.Admission admitted = CarpoolException.joinOrThrow(compiler.compileForAdmission(
@@ -246,13 +248,26 @@ final class QuerySubmitter {
                         request.pinnedVersion());
             }
             admission.admitCompiledQuery(submission, compiled);
+            Submission timed = submission.withTiming(new Submission.Timing(
+                    dropInsignificant(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)),
+                    submission.resolveTiming().clockOffsetMs()));
+            compiler.moveAdmission(submission, timed);
             CarpoolException.joinOrThrow(
-                    log.append(new Command.Submit(submission, log.getMinQueryId()), admitted.attachment()));
+                    log.append(new Command.Submit(timed, log.getMinQueryId()), admitted.attachment()));
         } finally {
             admission.releaseSlots(submission);
         }
         Metrics.counter("carpool.queries.admitted").increment();
         return log.getTable().findQueryId(user.name(), key).orElseThrow(() -> explainIgnoredSubmission(submission));
+    }
+
+    private long getClockOffsetMs() {
+        return dropInsignificant(log.getClock().getEpochMicros() / 1000 - clock.millis());
+    }
+
+    /** Nearly all entries thus need no {@link Submission.Timing}. */
+    private static long dropInsignificant(long milliseconds) {
+        return milliseconds < CompilerPool.MIN_TIMEOUT.toMillis() ? 0 : milliseconds;
     }
 
     /** Reading a version closes it at the sites, so one that is ahead of the clock must be that of an answer. */

@@ -38,6 +38,11 @@ public interface QueryScheduler extends AutoCloseable {
         return OptionalLong.empty();
     }
 
+    /** Returns how far this node's clock is known to be ahead of the slowest hub's. */
+    default Duration getClockLead() {
+        return Duration.ZERO;
+    }
+
     /** Makes later queries read at least this version, unless an unavailable site holds them below it. */
     default void requireVersion(long minVersion) {}
 

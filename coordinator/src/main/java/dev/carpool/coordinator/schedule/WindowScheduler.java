@@ -6,6 +6,7 @@ import dev.carpool.coordinator.cluster.ClusterState;
 import dev.carpool.coordinator.cluster.ZoneStatus;
 import dev.carpool.coordinator.loop.EventLoop;
 import dev.carpool.coordinator.loop.HubCalls;
+import dev.carpool.coordinator.loop.IndependentSteps;
 import dev.carpool.coordinator.loop.ThreadEventLoop;
 import dev.carpool.coordinator.schedule.QueryScheduler.ScheduledQuery;
 import dev.carpool.core.IntRanges;
@@ -171,6 +172,11 @@ final class WindowScheduler implements QueryScheduler {
     }
 
     @Override
+    public Duration getClockLead() {
+        return cluster.getClock().getLead();
+    }
+
+    @Override
     public void requireVersion(long minVersion) {
         loop.execute(() -> versions.requireVersion(minVersion));
     }
@@ -278,12 +284,13 @@ final class WindowScheduler implements QueryScheduler {
 
     private void runTick() {
         loop.schedule(TICK_INTERVAL, this::runTick);
-        reporter.recordSavingsIfDue();
-        copyBarriers.runStep(tracker.getMembership().topology().getSiteIds());
-        announcer.runStep();
-        tracker.getRawRowQuota().checkTimeouts();
-        tracker.releaseSuspects();
-        closeWindowIfDue();
+        IndependentSteps.runAll(
+                reporter::recordSavingsIfDue,
+                () -> copyBarriers.runStep(tracker.getMembership().topology().getSiteIds()),
+                announcer::runStep,
+                tracker.getRawRowQuota()::checkTimeouts,
+                tracker::releaseSuspects,
+                this::closeWindowIfDue);
     }
 
     private boolean hasTentativeAttempts() {
@@ -336,8 +343,8 @@ final class WindowScheduler implements QueryScheduler {
 
         @Override
         public void onHubFailure(String hub, Failure failure) {
-            tracker.handleHubFailure(hub);
-            dispatcher.handleHubFailure(hub, failure);
+            IndependentSteps.runAll(
+                    () -> tracker.handleHubFailure(hub), () -> dispatcher.handleHubFailure(hub, failure));
         }
     }
 }

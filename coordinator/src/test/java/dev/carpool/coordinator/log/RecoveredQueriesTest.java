@@ -8,7 +8,6 @@ import dev.carpool.core.query.SiteExclusion;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecoveredQueriesTest {
     private static final long SUBMISSION_TIME_MS = 1_800_000_000_000L;
@@ -21,9 +20,8 @@ class RecoveredQueriesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "clock_skew_shortens_recovered_timeout", withExceptions = AssertionError.class)
     void clockOffsetDoesNotCountTowardsTheTimeout() {
-        assertThat(computeUsedTimeout(Duration.ofMinutes(-5))).isLessThanOrEqualTo(DOWNTIME);
+        assertThat(computeUsedTimeout(Duration.ofMinutes(-5))).isEqualTo(DOWNTIME);
     }
 
     /** The wall clock has {@code clockOffset} at the submission, and is correct after the restart. */
@@ -31,16 +29,17 @@ class RecoveredQueriesTest {
         long submittedAtMs = SUBMISSION_TIME_MS + clockOffset.toMillis();
         QueryContext context = new QueryContext(submittedAtMs * 1000, "UTC", List.of());
         Submission submission = new Submission(
-                "ana",
-                "key",
-                "SELECT 1",
-                ExplainMode.NONE,
-                context,
-                0,
-                0,
-                SiteExclusion.NONE,
-                TIMEOUT_MS,
-                submittedAtMs);
+                        "ana",
+                        "key",
+                        "SELECT 1",
+                        ExplainMode.NONE,
+                        context,
+                        0,
+                        0,
+                        SiteExclusion.NONE,
+                        TIMEOUT_MS,
+                        submittedAtMs)
+                .withTiming(new Submission.Timing(0, -clockOffset.toMillis()));
         return RecoveredQueries.getUsedTimeout(submission, SUBMISSION_TIME_MS + DOWNTIME.toMillis());
     }
 }

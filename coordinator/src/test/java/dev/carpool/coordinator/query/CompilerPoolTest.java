@@ -1,6 +1,7 @@
 package dev.carpool.coordinator.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.carpool.coordinator.log.Attachment;
 import dev.carpool.coordinator.log.Submission;
@@ -13,6 +14,7 @@ import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.core.query.SiteExclusion;
 import dev.carpool.sql.SqlCompiler;
+import dev.carpool.storage.CancellationScope;
 import io.micrometer.core.instrument.Metrics;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.time.Duration;
@@ -20,6 +22,8 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Passes a follower's compilations to a leader. */
 class CompilerPoolTest {
@@ -83,6 +87,28 @@ class CompilerPoolTest {
                 .isNull();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void compilationFailsAtTheTimeoutOfItsQuery(boolean isLeader) {
+        String sql = "SELECT amount AS x FROM facts";
+        for (int depth = 0; depth < 30; depth++) {
+            sql = "SELECT %sx%s AS x FROM (%s) t".formatted("abs(".repeat(50), ")".repeat(50), sql);
+        }
+        try (CompilerPool pool = new CompilerPool(CATALOG, Duration.ZERO)) {
+            assertThatThrownBy(pool.compileForAdmission(createSubmission(sql, Duration.ZERO, 1), isLeader)::join)
+                    .hasRootCauseMessage("canceling statement due to statement timeout: timeout_ms=1");
+        }
+    }
+
+    @Test
+    void compilerStopsInACancelledScope() {
+        QueryContext context = createSubmission(SQL, Duration.ZERO).context();
+
+        assertThatThrownBy(
+                        () -> CancellationScope.call(() -> true, () -> new SqlCompiler(CATALOG).compile(SQL, context)))
+                .hasMessage("the statement was interrupted");
+    }
+
     private Attachment createAttachment(Submission submission) {
         return follower.compileForAdmission(submission, false).join().attachment();
     }
@@ -99,8 +125,12 @@ class CompilerPoolTest {
     }
 
     private static Submission createSubmission(String sql, Duration sinceEpoch) {
+        return createSubmission(sql, sinceEpoch, QueryRequest.DEFAULT_TIMEOUT_MS);
+    }
+
+    private static Submission createSubmission(String sql, Duration sinceEpoch, long timeoutMs) {
         QueryContext context = new QueryContext(sinceEpoch.toNanos() / 1000, "UTC", List.of());
-        return new Submission("analyst", "key", sql, ExplainMode.NONE, context, 0, 0, SiteExclusion.NONE, 1000, 1);
+        return new Submission("analyst", "key", sql, ExplainMode.NONE, context, 0, 0, SiteExclusion.NONE, timeoutMs, 1);
     }
 
     private static Catalog createCatalog(SqlType amountType) {

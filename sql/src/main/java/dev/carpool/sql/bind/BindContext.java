@@ -19,6 +19,7 @@ import dev.carpool.sql.parser.Node;
 import dev.carpool.sql.parser.SqlParser;
 import dev.carpool.sql.parser.SystemObjects;
 import dev.carpool.sql.value.Types;
+import dev.carpool.storage.CancellationScope;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -102,6 +103,7 @@ final class BindContext {
 
     /** Runs one recursive step of binding under the limits. */
     <T> T runNested(Supplier<T> step) {
+        CancellationScope.throwIfCancelled();
         countSteps(1);
         if (++depth > MAX_DEPTH) {
             throw fail(

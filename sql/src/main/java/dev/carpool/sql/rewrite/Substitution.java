@@ -9,6 +9,7 @@ import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.sql.function.Comparisons;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.plan.Relation.Assignment;
+import dev.carpool.storage.CancellationScope;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -76,6 +77,7 @@ public final class Substitution implements UnaryOperator<Expression> {
         if (expression.getChildren().isEmpty()) {
             return expression;
         }
+        CancellationScope.throwIfCancelled();
         Expression result = expression.mapChildren(this::replace);
         return result instanceof Call call ? simplify(call) : result;
     }

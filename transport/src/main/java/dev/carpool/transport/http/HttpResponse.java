@@ -66,6 +66,7 @@ public final class HttpResponse {
             case INSUFFICIENT_RESOURCES -> 429;
             case CANNOT_CONNECT_NOW -> 503;
             case INSUFFICIENT_PRIVILEGE -> 403;
+            case QUERY_CANCELED -> 400;
             default ->
                 switch (error.getCode().getSqlState().substring(0, 2)) {
                     case "0A", "21", "22", "23", "25", "42", "54" -> 400;
