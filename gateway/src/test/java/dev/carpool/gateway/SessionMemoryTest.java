@@ -16,6 +16,7 @@ import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
 
 /** Runs a coordinator in a process with a small heap. */
 @Timeout(300)
@@ -31,6 +32,11 @@ final class SessionMemoryTest {
     @Test
     void preparedStatementsOfManySessionsDoNotExhaustTheHeap(@TempDir Path directory) throws Exception {
         assertSessionsAreLimited(directory, SessionMemoryTest::prepareStatements);
+    }
+
+    @Test
+    void preparedInsertsOfManySessionsDoNotExhaustTheHeap(@TempDir Path directory) throws Exception {
+        assertSessionsAreLimited(directory, SessionMemoryTest::prepareInserts);
     }
 
     @Test
@@ -89,6 +95,19 @@ final class SessionMemoryTest {
                 statement.execute(
                         "PREPARE statement_%d AS SELECT /* %s */ 1".formatted(index, "x".repeat(COMMENT_LENGTH)));
             }
+        }
+    }
+
+    /** The driver keeps a statement at the server from its first use if prepareThreshold is 1. */
+    private static void prepareInserts(Connection connection) throws SQLException {
+        connection.unwrap(PGConnection.class).setPrepareThreshold(1);
+        try (Statement statement = connection.createStatement()) {
+            statement.execute("CREATE TEMP TABLE pairs (a integer, b integer)");
+        }
+        for (int index = 0; index < STATEMENTS_PER_SESSION; index++) {
+            connection
+                    .prepareStatement("INSERT INTO pairs VALUES %s(%d,0)".formatted("(1,1),".repeat(5000), index))
+                    .execute();
         }
     }
 

@@ -95,6 +95,7 @@ public record RunQuery(
     /**
      * The result is durable on {@code hubs}.
      *
+     * @param maxPageBytes the length of the largest page's JSON
      * @param confirmation null if the query read no table
      * @param firstPage null if that page is large
      */
@@ -102,11 +103,24 @@ public record RunQuery(
             List<String> hubs,
             long rowCount,
             int pageCount,
+            int maxPageBytes,
             long digest,
             @Nullable Confirmation confirmation,
             Profile profile,
             @Nullable ResultPage firstPage)
-            implements Reply {}
+            implements Reply {
+        /** Creates a simulated hub's reply, whose pages have an unknown size. */
+        public Completed(
+                List<String> hubs,
+                long rowCount,
+                int pageCount,
+                long digest,
+                @Nullable Confirmation confirmation,
+                Profile profile,
+                @Nullable ResultPage firstPage) {
+            this(hubs, rowCount, pageCount, 0, digest, confirmation, profile, firstPage);
+        }
+    }
 
     /** The snapshot was past the age limit, so the residual did not run. */
     public record Outdated(long latestCommitVersion) implements Reply {}

@@ -2,6 +2,7 @@ package dev.carpool.coordinator.query;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.carpool.coordinator.schedule.ResultHandle;
 import dev.carpool.protocol.ResultPage;
 import java.time.Duration;
 import java.util.List;
@@ -32,14 +33,21 @@ public final class PageCache {
         return byteCount;
     }
 
-    /** Returns a cached page, or else the reader's. The reader may block, so it runs outside the cache's locks. */
+    /** Returns a cached page, or else the reader's, which must fill the reservation. The reader may block, so it runs outside the cache's locks. */
     public List<List<@Nullable String>> getPage(
-            ResultPage.Key key, PageReservation reservation, Supplier<List<List<@Nullable String>>> reader) {
+            ResultHandle result,
+            int pageIndex,
+            PageReservation reservation,
+            Supplier<List<List<@Nullable String>>> reader) {
+        ResultPage.Key key = new ResultPage.Key(result.resultId(), pageIndex);
         List<List<@Nullable String>> rows = pages.getIfPresent(key);
         if (rows != null) {
-            return reservation.reserveRows(rows);
+            if (PageReservation.hasLargePage(result)) {
+                reservation.reservePage(result);
+            }
+            return rows;
         }
-        rows = reservation.reserveRows(reader.get());
+        rows = reader.get();
         pages.put(key, rows);
         return rows;
     }

@@ -229,8 +229,22 @@ public final class QueryService implements AutoCloseable {
     }
 
     /** Returns one page in PostgreSQL's text format, or throws OBJECT_NOT_IN_PREREQUISITE_STATE if it is gone and cannot be computed again. */
-    public List<List<@Nullable String>> readPage(Outcome.Succeeded outcome, int pageIndex) {
-        return pageReader.readOrRecomputePage(outcome, pageIndex, recomputer::recomputeResult);
+    public List<List<@Nullable String>> readPage(
+            Outcome.Succeeded outcome, int pageIndex, PageReservation reservation) {
+        reservation.reservePage(outcome.answer().result());
+        try {
+            return pageReader.readOrRecomputePage(outcome, pageIndex, lost -> {
+                // A query takes too long to keep other readers waiting.
+                reservation.close();
+                Optional<Outcome.Succeeded> replacement = recomputer.recomputeResult(lost);
+                replacement.ifPresent(
+                        found -> reservation.reservePage(found.answer().result()));
+                return replacement;
+            });
+        } catch (RuntimeException e) {
+            reservation.close();
+            throw e;
+        }
     }
 
     /** Throws INSUFFICIENT_PRIVILEGE unless the user's role may run queries. */

@@ -162,7 +162,12 @@ final class QueryTracker {
             return;
         }
         ResultHandle result = new ResultHandle(
-                resultId, completed.hubs(), completed.rowCount(), completed.pageCount(), completed.digest());
+                resultId,
+                completed.hubs(),
+                completed.rowCount(),
+                completed.pageCount(),
+                completed.maxPageBytes(),
+                completed.digest());
         attempt.result = result;
         long chargedBytes = completed.profile().inputs().stream()
                 .mapToLong(RunQuery.InputProfile::chargedBytes)

@@ -2,7 +2,7 @@ package dev.carpool.coordinator.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.carpool.protocol.ResultPage;
+import dev.carpool.coordinator.schedule.ResultHandle;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -27,10 +27,11 @@ class PageCacheTest {
         readCount.set(0);
         try (PageReservation reservation = new PageReservation()) {
             for (int index = 0; index < pageCount; index++) {
-                cache.getPage(new ResultPage.Key("result", index), reservation, () -> {
-                    readCount.incrementAndGet();
-                    return PAGE;
-                });
+                cache.getPage(
+                        new ResultHandle("result", List.of(), pageCount, pageCount, 1, 0), index, reservation, () -> {
+                            readCount.incrementAndGet();
+                            return PAGE;
+                        });
             }
         }
         return readCount.get();

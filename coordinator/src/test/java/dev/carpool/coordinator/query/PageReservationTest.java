@@ -2,39 +2,63 @@ package dev.carpool.coordinator.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.carpool.protocol.ResultPage;
+import dev.carpool.coordinator.query.PageReservation.Budget;
+import dev.carpool.coordinator.schedule.ResultHandle;
 import java.util.List;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class PageReservationTest {
+    private final Budget ordinaryPages = Budget.ofBytes(12 << 20);
+    private final Budget largePages = Budget.ofBytes(60 << 20);
+    private final PageReservation first = new PageReservation(ordinaryPages, largePages);
+    private final PageReservation second = new PageReservation(ordinaryPages, largePages);
+    private final PageReservation third = new PageReservation(ordinaryPages, largePages);
+
     @Test
     void largePageWaitsForTheBudgetWhileSmallPagesPass() throws Exception {
-        Semaphore availableMib = new Semaphore(60, true);
-        try (PageReservation first = new PageReservation(availableMib);
-                PageReservation second = new PageReservation(availableMib);
-                PageReservation third = new PageReservation(availableMib)) {
-            first.reserveRows(createRows(5 << 20));
-            FutureTask<List<List<String>>> secondRead = new FutureTask<>(() -> second.reserveRows(createRows(5 << 20)));
-            Thread.ofPlatform().start(secondRead);
-            while (!availableMib.hasQueuedThreads() && !secondRead.isDone()) {
-                Thread.sleep(1);
-            }
+        first.reservePage(createResult(5 << 20));
+        first.releaseOrdinaryPage();
+        FutureTask<?> secondRead = startWaitingRead(5 << 20, largePages);
 
-            assertThat(third.reserveRows(createRows(1 << 20))).hasSize(1);
-            assertThat(secondRead).isNotDone();
-            first.reserveRows(createRows(1));
-            assertThat(secondRead.get()).hasSize(1);
-        }
-        assertThat(availableMib.availablePermits()).isEqualTo(60);
+        third.reservePage(createResult(1 << 20));
+        assertThat(secondRead).isNotDone();
+        first.reservePage(createResult(1));
+        secondRead.get();
+        checkBudgetsAreReturned();
     }
 
-    private static List<List<String>> createRows(int valueLength) {
-        ResultPage.Key key = new ResultPage.Key("result", 0);
-        return ResultPage.create(key, 0, ResultPage.encodeRows(List.of(List.of("x".repeat(valueLength)))))
-                .decodeRows(key, 0);
+    @Test
+    void fullPageWaitsUntilAnotherIsDecodedWhileTinyPagesPass() throws Exception {
+        first.reservePage(createResult(1 << 20));
+        FutureTask<?> secondRead = startWaitingRead(1 << 20, ordinaryPages);
+
+        third.reservePage(createResult(1000));
+        assertThat(secondRead).isNotDone();
+        first.releaseOrdinaryPage();
+        secondRead.get();
+        checkBudgetsAreReturned();
+    }
+
+    private FutureTask<?> startWaitingRead(int pageBytes, Budget budget) throws InterruptedException {
+        FutureTask<?> read = new FutureTask<>(() -> second.reservePage(createResult(pageBytes)), null);
+        Thread.ofPlatform().start(read);
+        while (!budget.availableKib().hasQueuedThreads() && !read.isDone()) {
+            Thread.sleep(1);
+        }
+        return read;
+    }
+
+    private void checkBudgetsAreReturned() {
+        List.of(first, second, third).forEach(PageReservation::close);
+        assertThat(List.of(ordinaryPages, largePages))
+                .allSatisfy(budget ->
+                        assertThat(budget.availableKib().availablePermits()).isEqualTo(budget.maxKib()));
+    }
+
+    private static ResultHandle createResult(int maxPageBytes) {
+        return new ResultHandle("result", List.of(), 1, 1, maxPageBytes, 0);
     }
 }

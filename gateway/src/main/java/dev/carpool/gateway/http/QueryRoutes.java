@@ -167,7 +167,7 @@ public final class QueryRoutes {
                 }
                 int page = (int) pageIndex;
                 yield QueryResponse.ofPage(
-                        query.queryId(), success, page, reservation.reserveRows(service.readPage(success, page)));
+                        query.queryId(), success, page, service.readPage(success, page, reservation));
             }
         };
     }

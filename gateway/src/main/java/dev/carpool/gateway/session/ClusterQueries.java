@@ -450,20 +450,32 @@ final class ClusterQueries {
         }
 
         @Override
+        public boolean hasLargePage() {
+            return PageReservation.hasLargePage(success.answer().result());
+        }
+
+        @Override
         public List<List<@Nullable String>> tryReadPage(int index) {
-            return service.readPage(success, index);
+            try (PageReservation fetchReservation = new PageReservation()) {
+                return service.readPage(success, index, fetchReservation);
+            }
         }
 
         @Override
         public List<List<@Nullable String>> readPage(int index) {
-            return reservation.reserveRows(callUntilAvailable(System.nanoTime(), () -> tryReadPage(index)));
+            List<List<@Nullable String>> page = fetchPage(index);
+            reservation.releaseOrdinaryPage();
+            return page;
+        }
+
+        private List<List<@Nullable String>> fetchPage(int index) {
+            return callUntilAvailable(System.nanoTime(), () -> service.readPage(success, index, reservation));
         }
 
         private void readBatch() {
-            PageCache cache = service.getPageCache();
-            ResultPage.Key key = new ResultPage.Key(success.answer().result().resultId(), pageIndex);
-            List<List<@Nullable String>> page = cache.getPage(
-                    key, reservation, () -> callUntilAvailable(System.nanoTime(), () -> tryReadPage(pageIndex)));
+            List<List<@Nullable String>> page = service.getPageCache()
+                    .getPage(success.answer().result(), pageIndex, reservation, () -> fetchPage(pageIndex));
+            reservation.releaseOrdinaryPage();
             pageRowCount = page.size();
             int endIndex = rowIndex;
             for (long byteCount = 0; endIndex < page.size() && byteCount < MAX_BATCH_BYTES; endIndex++) {

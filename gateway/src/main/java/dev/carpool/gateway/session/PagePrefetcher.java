@@ -1,6 +1,5 @@
 package dev.carpool.gateway.session;
 
-import dev.carpool.coordinator.query.PageReservation;
 import dev.carpool.protocol.PageValues;
 import java.util.ArrayDeque;
 import java.util.Iterator;
@@ -27,10 +26,12 @@ final class PagePrefetcher<T> implements Iterator<T> {
         /** Throws if the statement must not continue. */
         void checkAccess();
 
-        /** Makes one attempt, and reserves no memory. */
+        boolean hasLargePage();
+
+        /** Makes one attempt. */
         List<List<@Nullable String>> tryReadPage(int pageIndex);
 
-        /** Waits through an outage, and reserves the memory of a large page. */
+        /** Waits through an outage, and keeps the reservation of a large page. */
         List<List<@Nullable String>> readPage(int pageIndex);
     }
 
@@ -48,13 +49,15 @@ final class PagePrefetcher<T> implements Iterator<T> {
     @Override
     public T next() {
         source.checkAccess();
+        if (source.hasLargePage()) {
+            return encodePage(source.readPage(nextIndex++));
+        }
         while (pendingPages.size() < MAX_PENDING_COUNT && nextIndex + pendingPages.size() < source.getPageCount()) {
             int pageIndex = nextIndex + pendingPages.size();
             // Encoding does not yield, so it must not occupy the carrier threads of the other sessions.
             pendingPages.add(
                     CompletableFuture.supplyAsync(() -> source.tryReadPage(pageIndex), Thread::startVirtualThread)
-                            .thenApplyAsync(rows ->
-                                    PageReservation.isLarge(rows) ? Optional.<T>empty() : Optional.of(encodePage(rows)))
+                            .thenApplyAsync(rows -> Optional.of(encodePage(rows)))
                             .exceptionally(_ -> Optional.empty()));
         }
         Optional<T> prefetched = pendingPages.remove().join();

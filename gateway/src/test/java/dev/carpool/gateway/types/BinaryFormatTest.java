@@ -7,7 +7,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class BinaryFormatTest {
-    /** The expected values are those of time_send and timestamptz_send in PostgreSQL 15. */
+    /** The binary formats count microseconds from midnight, and from 2000-01-01 in UTC. */
     @ParameterizedTest
     @CsvSource({
         "TIME, 24:00:00, 86400000000",

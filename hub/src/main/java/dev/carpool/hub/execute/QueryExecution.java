@@ -125,6 +125,7 @@ final class QueryExecution {
                     completed.hubs(),
                     completed.rowCount(),
                     completed.pageCount(),
+                    completed.maxPageBytes(),
                     completed.digest(),
                     Replies.toConfirmation(freshness, nowNanos),
                     completed.profile(),
@@ -169,6 +170,7 @@ final class QueryExecution {
                     hubs,
                     result.getRowCount(),
                     result.getPayloads().size(),
+                    result.getMaxPageBytes(),
                     result.getDigest(),
                     freshness
                             .map(known -> Replies.toConfirmation(known, window.dispatchedAtNanos))

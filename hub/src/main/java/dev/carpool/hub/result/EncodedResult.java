@@ -32,9 +32,11 @@ public final class EncodedResult implements AutoCloseable {
 
     private final PagePayloads payloads;
     private final long rowCount;
+    private final int maxPageBytes;
     private final long digest;
 
-    private EncodedResult(PagePayloads payloads, long rowCount, long digest) {
+    private EncodedResult(PagePayloads payloads, long rowCount, int maxPageBytes, long digest) {
+        this.maxPageBytes = maxPageBytes;
         this.payloads = payloads;
         this.rowCount = rowCount;
         this.digest = digest;
@@ -79,6 +81,11 @@ public final class EncodedResult implements AutoCloseable {
         return rowCount;
     }
 
+    /** Returns the length of the largest page's JSON. */
+    public int getMaxPageBytes() {
+        return maxPageBytes;
+    }
+
     /** Returns the first 64 bits of the SHA-256 digest of the payloads. */
     public long getDigest() {
         return digest;
@@ -105,6 +112,7 @@ public final class EncodedResult implements AutoCloseable {
         private final PageWriter writer = new PageWriter();
         private byte[] valueBytes = new byte[64];
         private int pageRowCount;
+        private int maxPageBytes;
         private long pageSize;
         private long totalSize;
         private long rowCount;
@@ -145,10 +153,13 @@ public final class EncodedResult implements AutoCloseable {
         }
 
         EncodedResult build() {
-            pendingPayloads.add(CompletableFuture.completedFuture(ResultPage.compressJson(writer.finishPage())));
+            pendingPayloads.add(CompletableFuture.completedFuture(ResultPage.compressJson(finishPage())));
             awaitPayloads(0);
             return new EncodedResult(
-                    payloads, rowCount, ByteBuffer.wrap(digest.digest()).getLong());
+                    payloads,
+                    rowCount,
+                    maxPageBytes,
+                    ByteBuffer.wrap(digest.digest()).getLong());
         }
 
         private static void checkRowSize(long size) {
@@ -161,7 +172,7 @@ public final class EncodedResult implements AutoCloseable {
 
         private void startRow() {
             if (pageRowCount == MAX_PAGE_ROWS || pageSize >= MAX_PAGE_SIZE) {
-                byte[] json = writer.finishPage();
+                byte[] json = finishPage();
                 pendingPayloads.add(CompletableFuture.supplyAsync(() -> ResultPage.compressJson(json)));
                 // A page with a large row takes too much memory to overlap with others.
                 awaitPayloads(pageSize > 2 * MAX_PAGE_SIZE ? 0 : MAX_PENDING_PAGE_COUNT);
@@ -169,6 +180,12 @@ public final class EncodedResult implements AutoCloseable {
                 pageSize = 0;
             }
             writer.startRow();
+        }
+
+        private byte[] finishPage() {
+            byte[] json = writer.finishPage();
+            maxPageBytes = Math.max(maxPageBytes, json.length);
+            return json;
         }
 
         private void finishRow(long size) {
