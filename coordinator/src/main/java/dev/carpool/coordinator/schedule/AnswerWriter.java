@@ -15,11 +15,13 @@ import org.jspecify.annotations.Nullable;
 final class AnswerWriter {
     private final EventLoop loop;
     private final ClusterState cluster;
+    private final VersionSequence versions;
     private final MeterRegistry metrics;
     private final AtomicLong answerCount = new AtomicLong();
     private final AtomicLong unsharedBytes = new AtomicLong();
 
-    AnswerWriter(EventLoop loop, ClusterState cluster, MeterRegistry metrics) {
+    AnswerWriter(EventLoop loop, ClusterState cluster, VersionSequence versions, MeterRegistry metrics) {
+        this.versions = versions;
         this.loop = loop;
         this.cluster = cluster;
         this.metrics = metrics;
@@ -50,9 +52,11 @@ final class AnswerWriter {
         metrics.counter("carpool.links.estimated_unshared.bytes").increment((double) attempt.unsharedBytes);
         // The age is measured after the completion time, so that it holds at that time whatever pauses in between.
         long completedAtMs = loop.getEpochMicros() / 1000;
-        long stalenessMs = attempt.key.isPast()
-                ? Math.max(0, completedAtMs - attempt.key.version() / 1000)
-                : Math.ceilDiv(attempt.getAgeNanos(query, loop.getNanos()), TimeUnit.MILLISECONDS.toNanos(1));
+        long stalenessMs = Math.ceilDiv(
+                attempt.key.isPast()
+                        ? versions.getPastAgeNanos(attempt.key.version())
+                        : attempt.getAgeNanos(query, loop.getNanos()),
+                TimeUnit.MILLISECONDS.toNanos(1));
         return new QueryScheduler.Completion(
                 new QueryOutcome(
                         attempt.key.version(),

@@ -70,7 +70,7 @@ final class QueryTracker {
                 context.sharing(), new TimestampDaysCache(loop), keyReader, this::getMembership, metrics);
         windowBuilder =
                 new WindowBuilder(loop, cluster, versions, attempts, dayQueries, executionRecovery, copyBarriers, this);
-        answers = new AnswerWriter(loop, cluster, metrics);
+        answers = new AnswerWriter(loop, cluster, versions, metrics);
         rawRowQuota = new RawRowQuota(loop);
         poisonQueryDetector = new PoisonQueryDetector(loop, cluster);
     }

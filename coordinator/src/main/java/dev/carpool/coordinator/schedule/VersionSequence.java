@@ -2,6 +2,8 @@ package dev.carpool.coordinator.schedule;
 
 import dev.carpool.coordinator.cluster.ClusterClock;
 import dev.carpool.coordinator.loop.EventLoop;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -187,6 +189,25 @@ final class VersionSequence {
         return chosen != null
                 ? chosen.getValue()
                 : loop.getNanos() - TimeUnit.MICROSECONDS.toNanos(Math.max(0, clock.getVersionMicros() - version));
+    }
+
+    /**
+     * Throws if later versions could not follow one that a user has named. Reading it closes it at the sites, and the coordinator
+     * that admitted it knew only its own clock.
+     */
+    void checkPastVersion(long version) {
+        if (version > currentVersion && version > latestCommitVersion && !clock.isPlausible(version)) {
+            throw new CarpoolException(
+                    ErrorCode.SNAPSHOT_TOO_OLD, "as_of_version=%d is in the future".formatted(version));
+        }
+    }
+
+    /** Returns the age of a version that a user has named. Versions follow the fastest site's clock, or one that has been set back since. */
+    long getPastAgeNanos(long version) {
+        Map.Entry<Long, Long> later = chosenAtNanos.ceilingEntry(version);
+        return Math.max(
+                later == null ? 0 : loop.getNanos() - later.getValue(),
+                TimeUnit.MICROSECONDS.toNanos(clock.getVersionMicros() - version));
     }
 
     /** Starts again below the versions that came from a clock far ahead, which has been corrected. Sites have refused them. */

@@ -100,6 +100,9 @@ final class WindowBuilder {
 
     /** Returns whether the query has joined an attempt of an earlier window, or taken its result. */
     private boolean startAttempt(PendingQuery query, long version, Window.Kind kind, Consumer<Attempt> onAdded) {
+        if (query.request.isPast()) {
+            versions.checkPastVersion(version);
+        }
         if (query.stages.getKeyVersion() == 0) {
             query.excludedSites = query.retries.chooseExcludedSites(cluster.getOutages(), loop.getNanos());
         }

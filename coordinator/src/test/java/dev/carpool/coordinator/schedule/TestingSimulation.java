@@ -89,6 +89,9 @@ final class TestingSimulation {
     /** The exclusion of the next submissions. */
     SiteExclusion exclusion = SiteExclusion.NONE;
 
+    /** Whether the pinned version of the next submissions is an as_of_version. */
+    boolean isPast;
+
     Duration coldPlanningTime = Duration.ofMillis(1);
 
     /** An acknowledged query. It outlives a leader, as it does in the query log. */
@@ -182,7 +185,7 @@ final class TestingSimulation {
                 mode,
                 minVersion,
                 pinnedVersion,
-                false,
+                isPast,
                 exclusion,
                 TIMEOUT,
                 REQUESTED_TIMEOUT,

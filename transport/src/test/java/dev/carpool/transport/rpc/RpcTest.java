@@ -274,7 +274,9 @@ final class RpcTest {
             uploadCount.incrementAndGet();
             return Empty.INSTANCE;
         });
-        RpcClient client = startClient("hub-1", createOptions("site-7"));
+        // The reply to a ping would count as the server's bytes.
+        Liveness withoutPings = new Liveness(Duration.ofHours(1), Duration.ofHours(1), Duration.ofHours(1));
+        RpcClient client = startClient("hub-1", createOptions("site-7").withLiveness(withoutPings, withoutPings));
         Payload definition = new Payload(HexFormat.of().formatHex(generateBytes(1000)), List.of());
         client.call(ECHO, definition, TIMEOUT).join();
         AtomicLong repeatBytes = new AtomicLong();

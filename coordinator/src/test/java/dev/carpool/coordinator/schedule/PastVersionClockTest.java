@@ -1,0 +1,46 @@
+package dev.carpool.coordinator.schedule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
+import dev.carpool.coordinator.schedule.TestingSimulation.Sites;
+import dev.carpool.coordinator.schedule.TestingSimulation.Submission;
+import dev.carpool.core.IntRanges;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class PastVersionClockTest {
+    private final TestingSimulation simulation = new TestingSimulation(1, 3, Map.of());
+
+    @Test
+    void refusesAVersionThatOnlyTheAdmittingCoordinatorsClockHasPassed() {
+        Submission submission = runPastQuery(simulation.loop.getEpochMicros() + TimeUnit.MINUTES.toMicros(49));
+
+        assertThat(submission.outcome).isCompletedExceptionally();
+        assertThat(submission.getError()).hasMessageContaining("is in the future");
+    }
+
+    @Test
+    void versionFromAFastSiteClockAgesAndOutlivesItsLeader() {
+        simulation.hubs.siteClockOffsets.put(3, Duration.ofMinutes(5));
+        simulation.hubs.sitesWithReportedClock = IntRanges.of(3);
+        Submission first = simulation.submit("SELECT 1", Sites.ALL);
+        simulation.runFor(Duration.ofSeconds(65));
+        long version = first.outcome.resultNow().snapshotVersion();
+
+        assertThat(runPastQuery(version).outcome.resultNow().stalenessMs()).isBetween(60_000L, 70_000L);
+
+        simulation.replaceLeader();
+        assertThat(runPastQuery(version).outcome.resultNow().stalenessMs()).isBetween(60_000L, 80_000L);
+    }
+
+    private Submission runPastQuery(long version) {
+        simulation.isPast = true;
+        Submission submission = simulation.submit(
+                TestingSimulation.createQuery("SELECT 2", Sites.ALL, "a"), ExplainMode.NONE, 0, version);
+        simulation.runFor(Duration.ofSeconds(5));
+        return submission;
+    }
+}
