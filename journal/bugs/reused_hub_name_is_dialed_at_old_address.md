@@ -7,9 +7,10 @@
 **Cause:** A site prefers the address in its own `node.json`, which may be a proxy's, for any hub of that name.
 
 **Fix:** It remembers the address that the cluster first gave for each hub, also across restarts. Once the cluster gives another, it dials that one.
+A site that has missed the removal sees it in the hub's time of addition, which its topology and its `node.json` now have.
 
-**What failed on the way:** A site receives no topology before the first change, so a hub whose removal is that change counts by its configured address. A site that is offline from then until the addition still dials the old address. Dialing both addresses was rejected, since it would bypass a proxy.
+**What failed on the way:** A site receives no topology before the first change, so a hub whose removal is that change counts by its configured address. The first test of a missed removal had the same input as that of a proxy, so no fix could pass both. Dialing both addresses was rejected, since it would bypass a proxy.
 
-**Cost:** A site that needs a proxy for the new hub needs a new `node.json`.
+**Cost:** A site that needs a proxy for the new hub needs a new `node.json` from `cluster apply`.
 
-**Test:** `LiveTopologyTest`. `LiveTopologyTest.dialsTheNewAddressAfterMissingTheRemoval` is expected to fail.
+**Test:** `LiveTopologyTest`. `dialsTheNewAddressAfterMissingTheRemoval` fails without the times of addition.

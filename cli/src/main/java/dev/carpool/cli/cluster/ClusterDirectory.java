@@ -237,7 +237,7 @@ public final class ClusterDirectory {
                     ownPart.sites(),
                     ownPart.shards(),
                     topology.backboneMbit(),
-                    Map.of());
+                    topology.getSiteView(site.siteId()).minNotBeforeByName());
             writer.write(SiteLink.getNodeName(site.siteId()), Role.SITE, site.host(), site.port(), site, siteView);
         }
         ClusterFile cluster = new ClusterFile(writer.operator.token(), writer.httpsCaFile, writer.nodes);

@@ -128,8 +128,10 @@ public final class LiveTopology {
             return;
         }
         boolean hasChanged = !received.topology().equals(get());
-        received.topology().hubs().forEach(hub -> firstHubs.putIfAbsent(hub.name(), hub));
-        // A configured hub that the cluster lacks has been removed.
+        received.topology().hubs().stream()
+                .filter(hub -> getAdditionTime(received.topology(), hub) <= getAdditionTime(configured, hub))
+                .forEach(hub -> firstHubs.putIfAbsent(hub.name(), hub));
+        // A configured hub that the cluster lacks, or whose name it has added again since, has been removed.
         configured.hubs().forEach(hub -> firstHubs.putIfAbsent(hub.name(), hub));
         current = received;
         if (hasChanged) {
@@ -145,6 +147,11 @@ public final class LiveTopology {
         if (!isStored) {
             writeFile(Level.DEBUG);
         }
+    }
+
+    /** Returns 0 for a hub that the cluster has had from its start. */
+    private static long getAdditionTime(Topology topology, NodeAddress hub) {
+        return topology.minNotBeforeByName().getOrDefault(hub.name(), 0L);
     }
 
     private synchronized void writeFile(Level failureLevel) {

@@ -164,7 +164,8 @@ public record Topology(
         return selectSites(IntRanges.of(siteId))
                 .withCoordinators(List.of())
                 .withMinNotBefore(minNotBeforeByName.entrySet().stream()
-                        .filter(entry -> entry.getKey().equals(SiteLink.getNodeName(siteId)))
+                        .filter(entry -> entry.getKey().equals(SiteLink.getNodeName(siteId))
+                                || getNames(hubs).contains(entry.getKey()))
                         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
     }
 

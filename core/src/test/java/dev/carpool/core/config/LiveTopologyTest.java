@@ -7,9 +7,9 @@ import dev.carpool.core.catalog.CatalogSnapshot;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LiveTopologyTest {
     private static final NodeAddress PROXY = new NodeAddress("hub-1", "proxy.example", 1, 0, "north");
@@ -40,12 +40,19 @@ class LiveTopologyTest {
 
     /** The site is offline while version 1 removes the hub at FIRST, and version 2 adds one at SECOND. */
     @Test
-    @ExpectedToFail(value = "reused_hub_name_is_dialed_at_old_address", withExceptions = AssertionError.class)
     void dialsTheNewAddressAfterMissingTheRemoval() {
-        LiveTopology topology = openTopology(FIRST);
-        topology.update(new LiveTopology.Versioned(2, createTopology(SECOND)));
+        LiveTopology topology = openTopology(createTopology(FIRST));
+        topology.update(new LiveTopology.Versioned(2, createTopologyWithAddedHub(SECOND)));
 
         assertThat(topology.getDialedAddress(SECOND)).isEqualTo(SECOND);
+    }
+
+    @Test
+    void dialsTheProxyOfAHubThatWasAddedBeforeTheConfiguration() {
+        LiveTopology topology = openTopology(createTopologyWithAddedHub(PROXY));
+        topology.update(new LiveTopology.Versioned(2, createTopologyWithAddedHub(SECOND)));
+
+        assertThat(topology.getDialedAddress(SECOND)).isEqualTo(PROXY);
     }
 
     @Test
@@ -76,11 +83,18 @@ class LiveTopologyTest {
         return new Topology(List.of(), List.of(hub), List.of(), 1000);
     }
 
-    private LiveTopology openTopology() {
-        return openTopology(PROXY);
+    /** An addition to a running cluster records the time of the node's certificate. */
+    private static Topology createTopologyWithAddedHub(NodeAddress hub) {
+        return createTopology(hub)
+                .withMinNotBefore(Map.of(hub.name(), 1_800_000_000L))
+                .getSiteView(1);
     }
 
-    private LiveTopology openTopology(NodeAddress configuredHub) {
+    private LiveTopology openTopology() {
+        return openTopology(createTopology(PROXY));
+    }
+
+    private LiveTopology openTopology(Topology configured) {
         return new LiveTopology(new NodeConfig(
                 "site-1",
                 Role.SITE,
@@ -94,7 +108,7 @@ class LiveTopologyTest {
                 new TlsFiles(directory, directory, directory),
                 List.of(),
                 new CatalogSnapshot(0, List.of(), List.of()),
-                createTopology(configuredHub),
+                configured,
                 Settings.EMPTY));
     }
 }
