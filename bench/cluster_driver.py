@@ -65,9 +65,11 @@ class ClusterDriver:
         self.data_directory = (data_directory or directory / "data").resolve()
         self.cluster_file = self.directory / "cluster.json"
         self.cpus = cpus
+        # A command that runs each carpool command, which it gets as its last arguments.
+        self.wrapper: list[str] = []
 
     def run_carpool(self, *arguments: object, variables: dict[str, str] | None = None, cpus: str | None = None) -> None:
-        command = [*(("taskset", "-c", cpus) if cpus else ()), str(self.launcher), *map(str, arguments)]
+        command = [*self.wrapper, *(("taskset", "-c", cpus) if cpus else ()), str(self.launcher), *map(str, arguments)]
         result = subprocess.run(command, env=os.environ | (variables or {}), capture_output=True, text=True)
         if result.returncode != 0:
             raise RuntimeError(f"{' '.join(command)} exited with {result.returncode}: {result.stderr[-2000:]}")

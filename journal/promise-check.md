@@ -4,6 +4,24 @@ The fault scenarios in `bench/faults` share their author's assumptions and the p
 promises from the requirements and the docs, and tests them from outside with its own client and oracle.
 [docs/promise-check.md](../docs/promise-check.md) describes it.
 
+## Causes, past instants, swaps and membership
+
+The check accepted any stale answer that said so, any refusal, and any wait below the timeout. A cluster that stalled for four minutes without a fault passed.
+
+| Problem | Choice | Rejected |
+| --- | --- | --- |
+| Faults are 2 to 8 s apart, so few requests lie wholly outside them | A wait counts its seconds outside faults. On a machine at a load average of 300, the longest was 8.6 s of a wait of 61 s. | Excusing some seconds after each recovery leaves no time to check. |
+| A lagging site needs a cause | It must have a fault while the query runs. | A fault within the answer's age: an unknown age covers every fault. |
+| `load` saw no faults, so it excused everything | `--fault-file`. Without one, no fault is assumed. | |
+| A power loss kept the boot id and the monotonic clock | Each restarted node gets both anew, in its own namespaces. | |
+| Timers fire on a busy CI machine | CI limits a wait to 120 s and accepts refusals. | |
+| A planted defect needs certain answers, and one of three short records lacked them | CI plants the defects in a stored sample. | Planting them in CI's own record |
+
+The load now also reads arbitrary past instants, swaps a table with others whose columns have another order, and changes the nodes.
+The first two runs with swaps each found [a wrong answer](bugs/table_swapped_back_gives_old_rows.md).
+
+One rule became wider. A role's login may be refused in a fault while the log awaits a hub's confirmation, as it may without a majority. Both are a 57P03 that psql does not show.
+
 ## Restoring its strictness
 
 A review found that the newer features had weakened the check. A model that wrote no product code changed these rules.

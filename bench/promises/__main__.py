@@ -17,21 +17,24 @@ from check import find_violations, print_report
 from client import Client
 from cluster_driver import DEFAULT_LAUNCHER, ClusterDriver, parse_settings
 from combined_faults import CombinedFaultInjector
-from defects import check_defects
-from faults import FaultInjector
+from defects import check_defects, select_sample
+from faults import BriefFaultInjector, FaultInjector
 from history import History
 from load import Load, LoadOptions
+from membership_faults import MembershipFaultInjector
 from overlapping_faults import LINK_PROFILE, OverlappingFaultInjector
 from power_faults import PowerFaultInjector, move_nodes_to_images
 from queries import QUERY_MIXES
-from record import Recorder, read_record
+from record import Exchange, Recorder, read_faults, read_record
 from retention_faults import RetentionFaultInjector
 from upgrade import Upgrade
 
 NODE_COUNT_PER_ROLE = 3
 INJECTORS = {
     "nodes": FaultInjector,
+    "brief": BriefFaultInjector,
     "retention": RetentionFaultInjector,
+    "membership": MembershipFaultInjector,
     "overlapping": OverlappingFaultInjector,
     "power": PowerFaultInjector,
     "combined": CombinedFaultInjector,
@@ -52,6 +55,9 @@ def create_load(client: Client, arguments: argparse.Namespace, has_shared_clock:
         arguments.query_mix,
         arguments.psql,
         has_shared_clock,
+        arguments.max_wait_seconds,
+        arguments.allow_refusals,
+        [name for name in fast_paths.REQUIRED_COUNTERS if name not in arguments.unused_paths],
     )
     load = Load(client, options)
     if not getattr(arguments, "upgrade_from", None):
@@ -88,14 +94,26 @@ def send_load(arguments: argparse.Namespace) -> bool:
     return True
 
 
-def check_record(path: Path) -> bool:
-    record = read_record(path)
+def read_record_with_faults(arguments: argparse.Namespace) -> list[Exchange]:
+    return read_record(arguments.record) + (read_faults(arguments.fault_file) if arguments.fault_file else [])
+
+
+def check_record(record: list[Exchange]) -> bool:
     for name, count in fast_paths.count_fast_paths(record).items():
         print(f"{count:>12} {name}")
     history = History(record)
-    violations = find_violations(history)
+    violations = list(find_violations(history))
     print_report(history, violations)
     return not violations
+
+
+def plant_defects(arguments: argparse.Namespace) -> bool:
+    sample = select_sample(read_record_with_faults(arguments))
+    if arguments.sample_file:
+        recorder = Recorder(arguments.sample_file)
+        for exchange in sample:
+            recorder.write_exchange(exchange)
+    return check_defects(sample)
 
 
 def run_locally(arguments: argparse.Namespace) -> bool:
@@ -130,7 +148,7 @@ def run_locally(arguments: argparse.Namespace) -> bool:
             injector.inject_faults(time.time() + arguments.seconds)
         load_thread.join()
     print(f"{fast_paths.count_slow_hub_exclusions(cluster.directory / 'logs'):>12} exclusions of a slow hub")
-    return check_record(directory / "record.jsonl")
+    return check_record(read_record(directory / "record.jsonl"))
 
 
 def create_parser() -> argparse.ArgumentParser:
@@ -146,6 +164,14 @@ def create_parser() -> argparse.ArgumentParser:
     traffic.add_argument("--queries-per-second", type=float, default=8, help="half of them arrive in bursts")
     traffic.add_argument("--query-mix", choices=QUERY_MIXES, default="all")
     traffic.add_argument("--psql", action="store_true", help="add queries, saved tables and roles through psql")
+    traffic.add_argument("--max-wait-seconds", type=float, default=15, help="limits a request's wait outside faults")
+    traffic.add_argument("--allow-refusals", action="store_true", help="accept 429 and 503 outside faults, for an overload")
+    traffic.add_argument(
+        "--unused-paths", nargs="+", default=[], choices=fast_paths.REQUIRED_COUNTERS, help="those that the settings disable"
+    )
+    evidence = argparse.ArgumentParser(add_help=False)
+    evidence.add_argument("record", type=Path)
+    evidence.add_argument("--fault-file", type=Path, help="the faults during `load`, as lines of START END KIND NODE...")
 
     parser = argparse.ArgumentParser(prog="python3 bench/promises", description=__doc__)
     commands = parser.add_subparsers(required=True)
@@ -166,12 +192,11 @@ def create_parser() -> argparse.ArgumentParser:
     load.add_argument("--ca-file", type=Path, help="replaces the ca_file of cluster.json")
     load.add_argument("--record", type=Path, required=True, help="the output file")
     load.set_defaults(handler=send_load)
-    check = commands.add_parser("check", help="check a record")
-    check.add_argument("record", type=Path)
-    check.set_defaults(handler=lambda arguments: check_record(arguments.record))
-    plant = commands.add_parser("plant-defects", help="show that the check catches defects planted in a clean record")
-    plant.add_argument("record", type=Path)
-    plant.set_defaults(handler=lambda arguments: check_defects(read_record(arguments.record)))
+    check = commands.add_parser("check", parents=[evidence], help="check a record")
+    check.set_defaults(handler=lambda arguments: check_record(read_record_with_faults(arguments)))
+    plant = commands.add_parser("plant-defects", parents=[evidence], help="show that the check catches planted defects")
+    plant.add_argument("--sample-file", type=Path, help="also write the part of the record that it uses")
+    plant.set_defaults(handler=plant_defects)
     return parser
 
 

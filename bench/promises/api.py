@@ -5,9 +5,11 @@ import json
 import random
 import ssl
 import time
+from collections import defaultdict
 from pathlib import Path
-from urllib.parse import urlsplit
+from urllib.parse import SplitResult, urlsplit
 
+from model import ADDED_SITE_ID
 from record import UNKNOWN_OUTCOME_STATUSES, Exchange
 
 TIMEOUT_S = 8
@@ -20,17 +22,23 @@ class ClusterApi:
         cluster = json.loads(cluster_file.read_text())
         self._token = cluster["token"]
         self._context = ssl.create_default_context(cafile=ca_file or cluster["ca_file"])
-        self._urls = {node["name"]: urlsplit(node["http_url"]) for node in cluster["nodes"]}
-        self._idle_connections: dict[str, list[http.client.HTTPConnection]] = {name: [] for name in self._urls}
-        self._failure_times = dict.fromkeys(self._urls, 0.0)
-        self.postgres_urls: dict[str, str] = {node["name"]: node.get("postgres_url") for node in cluster["nodes"]}
-        self.roles: dict[str, str] = {node["name"]: node["role"] for node in cluster["nodes"]}
-        self.site_names: dict[int, str] = {
-            node["site_id"]: node["name"] for node in cluster["nodes"] if node["role"] == "site"
-        }
+        self._cluster_file = cluster_file
+        self._urls: dict[str, SplitResult] = {}
+        self._idle_connections: dict[SplitResult, list[http.client.HTTPConnection]] = defaultdict(list)
+        self._failure_times: dict[str, float] = defaultdict(float)
+        self.postgres_urls: dict[str, str] = {}
+        self.read_nodes()
+
+    def read_nodes(self) -> None:
+        """Keeps the addresses of removed nodes, which a thread may just have chosen. The added site gets no request."""
+        nodes = [node for node in json.loads(self._cluster_file.read_text())["nodes"] if node.get("site_id") != ADDED_SITE_ID]
+        self._urls |= {node["name"]: urlsplit(node["http_url"]) for node in nodes}
+        self.postgres_urls |= {node["name"]: node.get("postgres_url") for node in nodes}
+        self.roles: dict[str, str] = {node["name"]: node["role"] for node in nodes}
+        self.site_names: dict[int, str] = {node["site_id"]: node["name"] for node in nodes if node["role"] == "site"}
 
     def get_names(self, role: str) -> list[str]:
-        return [name for name in self.roles if self.roles[name] == role]
+        return [name for name, node_role in self.roles.items() if node_role == role]
 
     def choose_coordinator(self) -> str:
         names = self.get_names("coordinator")
@@ -39,7 +47,8 @@ class ClusterApi:
     def send_request(self, exchange: Exchange, path: str, method: str | None = None, authorization: str = "") -> Exchange:
         """Sends exchange.body to exchange.node once, by default as the operator, and returns exchange with the response."""
         headers = {"Authorization": authorization or f"Bearer {self._token}"}
-        connection = self._take_connection(exchange.node)
+        url = self._urls[exchange.node]
+        connection = self._take_connection(url)
         payload = None if exchange.body is None else json.dumps(exchange.body).encode()
         try:
             connection.request(method or ("POST" if payload else "GET"), path, payload, headers)
@@ -49,10 +58,10 @@ class ClusterApi:
             if retry_after := response.getheader("Retry-After"):
                 exchange.retry_after_s = float(retry_after)
             exchange.reply = json.loads(content) if content[:1] in (b"{", b"[") else content.decode()
-            self._idle_connections[exchange.node].append(connection)
+            self._idle_connections[url].append(connection)
         except (OSError, http.client.HTTPException) as error:
             connection.close()
-            self._idle_connections[exchange.node] = []
+            self._idle_connections[url] = []
             exchange.reply = repr(error)
         exchange.end = time.time()
         if exchange.status in UNKNOWN_OUTCOME_STATUSES:
@@ -78,11 +87,10 @@ class ClusterApi:
                     raise TimeoutError(f"Node is unhealthy: name={name}, timeout_s={timeout_s}, reply={health.reply}")
                 time.sleep(0.3)
 
-    def _take_connection(self, name: str) -> http.client.HTTPConnection:
+    def _take_connection(self, url: SplitResult) -> http.client.HTTPConnection:
         try:
-            return self._idle_connections[name].pop()
+            return self._idle_connections[url].pop()
         except IndexError:
-            url = self._urls[name]
             if url.scheme == "https":
                 return http.client.HTTPSConnection(url.netloc, timeout=TIMEOUT_S, context=self._context)
             return http.client.HTTPConnection(url.netloc, timeout=TIMEOUT_S)

@@ -9,37 +9,28 @@ from collections import Counter
 from collections.abc import Iterator
 
 import model
+import saved_tables
+from availability_rules import STALE_AGE_MS, check_refusals, check_stale_answers, check_waits, is_site_offline, list_waits
 from client import UNIQUE_VIOLATION
+from fast_paths import check_fast_paths
 from faults import LONG_OUTAGE_S
-from history import Answer, History, Violation, get_commit_version, index_first, is_applied, is_finished
+from history import CLOCK_TOLERANCE_MS, Answer, History, Violation, get_commit_version, index_first, is_applied, is_finished
 from queries import FAILING_SQL
-from record import REJECTION_STATUSES, UNKNOWN_OUTCOME_STATUSES, Exchange
+from record import REJECTION_STATUSES, RETRYABLE_CODES, STALE_CODE, UNKNOWN_COMMIT_CODE, UNKNOWN_OUTCOME_STATUSES, Exchange
 from row_rules import check_rows
 
-STALE_AGE_MS = 60_000
-# A query does not take an older snapshot unless a site holds it back. The rest of STALE_AGE_MS is for its execution.
-MAX_INITIAL_AGE_MS = 45_000
-# The age of a snapshot that omits a commit from before a site's reboot.
-UNKNOWN_AGE_MS = 36_500 * 86_400_000
-CLOCK_TOLERANCE_MS = 50
-# After all nodes have become healthy, the leader may need this long to see every site.
-RECONNECTION_TIMEOUT_S = 10
 DIVISION_BY_ZERO = "22012"
 # A query that times out while it waits for a site fails with the second code.
 TIMEOUT_CODES = ("57014", "08006")
-STALE_CODE = "72000"
-# Over the PostgreSQL protocol, these stand for 429 and 503.
-RETRYABLE_CODES = ("53000", "57P03")
 CANCELLATION_CODE = "57014"
 CONFLICT_CODE = "40001"
-UNKNOWN_COMMIT_CODE = "08007"
 DENIAL_CODES = ("42501", "42703", "42P01")
 # NOLOGIN refuses a login, cancels a running statement, and ends its session.
 LOGIN_DENIAL_CODES = ("28000", "28P01", "57P01", CANCELLATION_CODE)
 REFUSED_LOGIN_PATTERN = re.compile("FATAL: +(password authentication failed|terminating connection because user)")
 LOST_CONNECTION_PATTERN = re.compile("Connection refused|Connection reset|closed (the connection )?unexpectedly|EOF detected")
-# A role's login needs a majority of the coordinators.
-NO_MAJORITY_PATTERN = re.compile("FATAL: +No majority")
+# A role's login needs a majority of the coordinators, with a confirmed log. psql does not show its 57P03.
+NO_MAJORITY_PATTERN = re.compile("FATAL: +(No majority|Waiting for a hub to confirm that the query log)")
 OUTCOME_FIELDS = ("state", "snapshot_version", "completed_at_ms", "staleness_ms", "stale", "lagging_sites", "error")
 
 
@@ -79,21 +70,26 @@ def check_submissions(history: History) -> Iterator[Violation]:
 
 
 def check_rejections(history: History) -> Iterator[Violation]:
-    """Only the responses of the older release, before an upgrade, are exempt from the 409."""
-    upgrade_time = max((marker.start for marker in history.by_kind["upgrade"]), default=0)
+    """Only the responses of the older release, before a node's upgrade, are exempt from the 409."""
+    upgrade_times = {marker.node: marker.start for marker in history.by_kind["upgrade"]}
     for kind, expected_status in REJECTION_STATUSES.items():
         for request in history.by_kind[kind]:
-            if kind != "invalid_commit" and request.start < upgrade_time:
+            if kind != "invalid_commit" and request.start < upgrade_times.get(request.node, 0):
                 continue
             if request.status not in (expected_status, 429, *UNKNOWN_OUTCOME_STATUSES):
                 yield Violation("invalid request not rejected", request, f"kind={kind}, reply={request.reply}")
 
 
 def is_version_unreadable(history: History, body: model.Row, outcome: Exchange) -> bool:
-    """Returns whether as_of_version may precede a site's recovery."""
+    """Returns whether as_of_version may precede a site's recovery or removal, or a swap of the table that it reads."""
     if "as_of_version" not in body:
         return False
     version_time = body["as_of_version"] / 1e6
+    swaps = [batch for batch in history.by_kind["batch"] if batch.body.get("is_swap") and batch.start < outcome.end]
+    if saved_tables.find_writer(body["sql"]) == saved_tables.SWAP_WRITER and any(version_time < swap.end for swap in swaps):
+        return True
+    if history.has_site_removal(version_time, outcome.end):
+        return any(table in body["sql"] for table in model.SITE_TABLES)
     return any(fault.key.startswith("roll_back") for fault in history.find_faults(version_time, outcome.end))
 
 
@@ -230,30 +226,14 @@ def check_exclusions(history: History) -> Iterator[Violation]:
     for answer in history.answers + history.postgres_answers:
         is_requested = "unavailable_sites" in answer.request
         for site_id in answer.excluded_site_ids:
-            is_offline = history.has_node_fault(f"site-{site_id}", answer.submit_time - RECONNECTION_TIMEOUT_S, answer.read.end)
+            # An older answer leaves out a site that has been removed since its version, unless the client has fixed that.
+            is_removed = site_id == model.ADDED_SITE_ID and history.has_site_removal(answer.version / 1e6, answer.read.end)
+            has_outage = any(is_site_offline(history, each, answer.submit_time, answer.read.end) for each in (0, *model.SITE_IDS))
+            if is_removed and has_outage and "as_of_version" not in answer.request:
+                continue
+            is_offline = is_site_offline(history, site_id, answer.submit_time, answer.read.end)
             if not is_requested or site_id == 0 or not is_offline:
                 yield Violation("site wrongly excluded", answer.read, f"{site_id=}, {is_requested=}, {is_offline=}")
-        if is_requested:
-            yield from check_age_with_exclusion(history, answer.read, answer.submit_time)
-    for read in history.by_kind["postgres"]:
-        if read.reply.get("error_code") == STALE_CODE and "unavailable_sites" in read.body:
-            yield from check_age_with_exclusion(history, read, read.start)
-
-
-def check_age_with_exclusion(history: History, read: Exchange, submit_time: float) -> Iterator[Violation]:
-    """Only a fault of site 0, the query's own wait, or a site's reboot in that wait can make such an answer stale."""
-    staleness_ms = read.reply["staleness_ms"] or 0
-    if staleness_ms <= STALE_AGE_MS:
-        return
-    lagging_sites, wait_ms = read.reply["lagging_sites"], round(1000 * (read.end - submit_time))
-    if lagging_sites:
-        is_explained = lagging_sites == [0] and history.has_node_fault("site-0", read.end - staleness_ms / 1000, read.end)
-    elif staleness_ms >= UNKNOWN_AGE_MS:
-        is_explained = history.has_site_reboot(submit_time, read.end)
-    else:
-        is_explained = staleness_ms - wait_ms <= MAX_INITIAL_AGE_MS
-    if not is_explained:
-        yield Violation("stale despite exclusion", read, f"{staleness_ms=}, {wait_ms=}, {lagging_sites=}")
 
 
 def check_batches(history: History) -> Iterator[Violation]:
@@ -306,20 +286,19 @@ def check_offline_upgrade(history: History) -> Iterator[Violation]:
 
 
 def check_ledgers(history: History) -> Iterator[Violation]:
-    """A crash may lose the last moments of a ledger, so only a total that two samples have reached must persist."""
-    last_totals: Counter[str] = Counter()
-    durable_totals: Counter[str] = Counter()
+    """A crash may lose the last moments of a ledger, but nothing that a read has reported."""
+    reported_totals: Counter[str] = Counter()
     for sample in history.by_kind["ledger"]:
         node, totals = sample.node, sample.reply
         if not totals[0] <= totals[1] <= totals[2] <= totals[3]:
             yield Violation("ledger does not add up", sample, f"total, transfers, queries, total: {totals}")
-        if totals[0] < durable_totals[node]:
-            yield Violation("ledger decreased", sample, f"from {durable_totals[node]} to {totals[0]}")
-        durable_totals[node] = min(last_totals[node], totals[0])
-        last_totals[node] = totals[0]
+        if totals[0] < reported_totals[node]:
+            yield Violation("ledger decreased", sample, f"from {reported_totals[node]} to {totals[0]}")
+        reported_totals[node] = totals[3]
 
 
-def find_violations(history: History) -> list[Violation]:
+def find_violations(history: History) -> Iterator[Violation]:
+    """The comparison of rows takes longest, and comes last."""
     checks = (
         check_completeness,
         check_transactions,
@@ -330,13 +309,17 @@ def find_violations(history: History) -> list[Violation]:
         check_lagging_sites,
         check_postgres_replies,
         check_exclusions,
+        check_stale_answers,
+        check_refusals,
+        check_waits,
         check_batches,
         check_denials,
         check_offline_upgrade,
         check_ledgers,
+        check_fast_paths,
         check_rows,
     )
-    return [violation for check in checks for violation in check(history)]
+    return (violation for check in checks for violation in check(history))
 
 
 def print_report(history: History, violations: list[Violation]) -> None:
@@ -365,7 +348,8 @@ def print_report(history: History, violations: list[Violation]) -> None:
     print(f"refusals={sum(submit.status == 429 for submit in history.by_kind['submit'])}")
     print(f"distinct_queries={len({answer.sql for answer in answers})}, versions={len({a.version for a in answers})}")
     print(f"stale_answers_by_lagging_sites={dict(stale_sites)}, ledger_samples={len(history.by_kind['ledger'])}")
-    print(f"median_wait_s={waits[len(waits) // 2]:.1f}, max_wait_s={waits[-1]:.1f}")
+    max_fault_free_wait_s = max((wait_s for wait_s, _ in list_waits(history)), default=math.nan)
+    print(f"median_wait_s={waits[len(waits) // 2]:.1f}, max_wait_s={waits[-1]:.1f}, {max_fault_free_wait_s=:.1f}")
     print(f"faults={dict(Counter(fault.key for fault in history.by_kind['fault']))}")
     for rule, count in Counter(violation.rule for violation in violations).items():
         print(f"VIOLATED {rule}: {count}")

@@ -5,10 +5,12 @@ import re
 from collections.abc import Callable
 from dataclasses import replace
 
+import availability_defects
 import dashboards
 import roles
 import saved_tables
 import team_defects
+import version_defects
 from check import DIVISION_BY_ZERO, find_violations
 from fast_paths import EXPLAIN_PREFIX
 from history import Answer, History, get_commit_version
@@ -132,8 +134,7 @@ def replace_false_with_null(history: History) -> None:
 
 
 def lose_connection_after_recovery(history: History) -> None:
-    start = history.by_kind["end"][0].end
-    history.begin.body["has_shared_clock"] = True
+    start = history.end_time
     history.by_kind["fault"].append(Exchange("fault", "coordinator-1", "kill", start=start, end=start))
     history.by_kind["recovery"].append(Exchange("recovery", start=start + 1, end=start + 1))
     reply = {"error_code": None, "message": "Connection refused"}
@@ -159,6 +160,13 @@ def reset_ledger(history: History) -> None:
     history.by_kind["ledger"][-1].reply = [0, 0, 0, 0]
 
 
+def lose_reported_bytes(history: History) -> None:
+    """Only the last read of one sample has reported the bytes."""
+    sample = history.by_kind["ledger"][-1]
+    history.by_kind["ledger"].append(replace(sample, reply=[sample.reply[3]] * 4))
+    sample.reply[3] += 1
+
+
 def repeat_old_dashboard(history: History) -> None:
     """Gives a panel's last answer the rows of its first, as an aggregate would that is not maintained."""
     first, *_, last = (answer for answer in history.answers if answer.sql == dashboards.create_page(0)[0])
@@ -176,7 +184,16 @@ def fail_recurring_query(history: History) -> None:
     history.outcomes[key].reply |= {"state": "failed", "error": {"code": "08006"}}
 
 
-OFFLINE_UPGRADE_DEFECTS = {block_offline_commits: "offline site did not commit", fail_recurring_query: "offline site not served"}
+def accept_conflicting_key_before_last_upgrade(history: History) -> None:
+    (outage,) = history.by_kind["offline_upgrade"]
+    history.by_kind["conflicting_submit"].append(Exchange("conflicting_submit", "coordinator-1", status=202, start=outage.start))
+
+
+OFFLINE_UPGRADE_DEFECTS = {
+    block_offline_commits: "offline site did not commit",
+    fail_recurring_query: "offline site not served",
+    accept_conflicting_key_before_last_upgrade: "invalid request not rejected",
+}
 DEFECTS: dict[Callable[[History], None], str] = {
     lose_transaction: "wrong answer",
     mislabel_snapshot: "wrong answer",
@@ -203,21 +220,29 @@ DEFECTS: dict[Callable[[History], None], str] = {
     commit_twice: "two versions for one transaction",
     miscount_bytes: "ledger does not add up",
     reset_ledger: "ledger decreased",
+    lose_reported_bytes: "ledger decreased",
 }
 
 
-def check_defects(record: list[Exchange]) -> bool:
-    """Returns whether a sample of the record's queries passes, and each defect then breaks its rule."""
+def select_sample(record: list[Exchange]) -> list[Exchange]:
+    """Returns the record with only some of its queries, among them those that the defects need."""
     history = History(record)
-    # A repetition at a past version cannot be checked without its original.
-    answers = [answer for answer in history.answers if "as_of_version" not in answer.request]
+    has_shared_clock = history.begin.body["has_shared_clock"]
+    # Without a shared clock, a repetition at a past version cannot be checked without its original.
+    answers = [answer for answer in history.answers if has_shared_clock or "as_of_version" not in answer.request]
     keys = {answer.read.key for answer in answers[:: len(answers) // SAMPLE_SIZE + 1]}
     kept_texts = (*TABLE_DUMPS[1:], *saved_tables.TABLE_DUMPS, EXCLUSION_SQL, roles.VIEW_SQL, *dashboards.create_page(0)[:1])
     keys.update(answer.read.key for answer in answers if answer.sql in kept_texts)
     keys.add(find_answer(history, " OFFSET ").read.key)
     keys.update(key for outage in history.by_kind["offline_upgrade"] for key in outage.body["query_keys"])
-    sample = [exchange for exchange in record if exchange.key in keys or not re.match(r"[pqr]\d", exchange.key)]
-    if find_violations(History(sample)):
+    return [exchange for exchange in record if exchange.key in keys or not re.match(r"[pqr]\d", exchange.key)]
+
+
+def check_defects(sample: list[Exchange]) -> bool:
+    """Returns whether sample passes, and each defect then breaks its rule."""
+    history = History(sample)
+    has_shared_clock, uses_psql = history.begin.body["has_shared_clock"], history.begin.body["uses_psql"]
+    if any(find_violations(history)):
         print("The record has violations without a planted defect")
         return False
     missed_count = 0
@@ -226,7 +251,9 @@ def check_defects(record: list[Exchange]) -> bool:
         history = History(copy.deepcopy(sample))
         plant_defect(history)
         missed_count += not report_defect(plant_defect.__name__, history, expected_rule)
-    for edit_record, expected_rule in team_defects.DEFECTS.items() if history.begin.body["uses_psql"] else ():
+    record_defects = availability_defects.DEFECTS | (team_defects.DEFECTS if uses_psql else {})
+    record_defects |= version_defects.DEFECTS if uses_psql and has_shared_clock else {}
+    for edit_record, expected_rule in record_defects.items():
         edited_sample = copy.deepcopy(sample)
         edit_record(edited_sample, History(edited_sample))
         missed_count += not report_defect(edit_record.__name__, History(edited_sample), expected_rule)

@@ -2,8 +2,10 @@
 
 import re
 from collections import Counter
+from collections.abc import Iterator
 from pathlib import Path
 
+from history import History, Violation
 from record import Exchange
 
 EXPLAIN_PREFIX = "EXPLAIN ANALYZE "
@@ -13,6 +15,14 @@ SETTINGS = {
     "hub.min_partitioned_cells": "200",
     "hub.aggregate_repeat_count": "20000",
     "raft.snapshot_entries": "500",
+}
+# A run in which one of these stays at 0 has checked no answer of that path.
+REQUIRED_COUNTERS = {
+    "site-aggregates": 'store_reads_total{source="aggregate"}',
+    "column-scans": 'compute_scanned_rows_total{source="segment"}',
+    "retained-columns": 'store_reads_total{source="columns"}',
+    "materialized-aggregates": 'compute_scanned_rows_total{source="summary"}',
+    "kept-results": "compute_result_reads_total",
 }
 COUNTER_PATTERN = re.compile(
     r"^carpool_((?:site_scan_inputs|store_\w+|compute_\w+|hub_\w+|columnar_statements|scheduler_\w+)_total\S*) (\S+)$",
@@ -52,6 +62,13 @@ def count_fast_paths(record: list[Exchange]) -> dict[str, int]:
                 counts["plans"] += 1
                 counts.update(f"plans with {name}" for name in PLAN_PATTERNS if re.search(PLAN_PATTERNS[name], plan))
     return dict(sorted(counts.items()))
+
+
+def check_fast_paths(history: History) -> Iterator[Violation]:
+    counts = count_fast_paths(history.by_kind["metrics"])
+    for name in history.begin.body["required_paths"]:
+        if not counts.get(REQUIRED_COUNTERS[name]):
+            yield Violation("fast path unused", history.begin, f"{name=}, counter={REQUIRED_COUNTERS[name]}")
 
 
 def count_slow_hub_exclusions(log_directory: Path) -> int:

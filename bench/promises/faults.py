@@ -36,8 +36,11 @@ class FaultInjector:
                 time.sleep(self._random.uniform(2, 8))
                 if time.time() > end_time:
                     return
-                names = [self._choose_node(target) for target in targets]
-                self.run_fault(" ".join((action.__name__.lstrip("_"), *targets)), partial(action, names), names)
+                self._inject_fault(action, targets)
+
+    def _inject_fault(self, action: Callable[[list[str]], None], targets: tuple[str, ...]) -> None:
+        names = [self._choose_node(target) for target in targets]
+        self.run_fault(" ".join((action.__name__.lstrip("_"), *targets)), partial(action, names), names)
 
     def _list_faults(self) -> list[Fault]:
         return [
@@ -98,3 +101,12 @@ class FaultInjector:
             with self._cluster.pause(names[0]):
                 time.sleep(0.85)
             time.sleep(0.15)
+
+
+class BriefFaultInjector(FaultInjector):
+    """Injects three faults once, so that a short run also has time outside faults."""
+
+    def inject_faults(self, end_time: float) -> None:
+        for action, targets in ((self._kill, ("leader", "hub", "store")), (self._pause, ("leader",)), (self._wipe, ("hub",))):
+            time.sleep(6)
+            self._inject_fault(action, targets)

@@ -13,6 +13,8 @@ from client import UNIQUE_VIOLATION
 from oracle import Scope
 from record import ACTIVE_STATES, Exchange
 
+CLOCK_TOLERANCE_MS = 50
+
 
 @dataclass(frozen=True)
 class Violation:
@@ -74,6 +76,7 @@ class History:
         for exchange in record:
             self.by_kind[exchange.kind].append(exchange)
         self.begin = self.by_kind["begin"][0]
+        self.end_time = max(exchange.end for exchange in record)
         self.commits = index_first([commit for commit in self.by_kind["commit"] if commit.status == 200])
         self.ordered_commits = sorted(self.commits.values(), key=get_commit_version)
         self.acknowledgements = index_first([submit for submit in self.by_kind["submit"] if submit.status == 202])
@@ -81,7 +84,7 @@ class History:
         self.outcomes = index_first([read for read in self.by_kind["poll"] if is_finished(read)])
         self.batches = {
             writer: BatchSequence([batch for batch in self.by_kind["batch"] if batch.key == writer])
-            for writer in (*saved_tables.WRITERS, saved_tables.EXTRACT_WRITER, roles.WRITER)
+            for writer in (*saved_tables.ALL_WRITERS, saved_tables.EXTRACT_WRITER, roles.WRITER)
         }
         first_submits = index_first(self.by_kind["submit"])
         # For each text and version, the submission time of the first query that was answered with them.
@@ -102,39 +105,68 @@ class History:
         return [roles.Rights(**changes.effects[index]["rights"]) for index in changes.find_sequences(start_time, end_time)]
 
     def find_faults(self, start_time: float, end_time: float) -> list[Exchange]:
-        """Returns the faults that overlap an interval. A fault lasts until all nodes are healthy."""
+        """Returns the faults that overlap an interval. Each ends when all nodes are healthy."""
         end_times = [*(recovery.end for recovery in self.by_kind["recovery"]), math.inf]
         return [
-            fault
+            replace(fault, end=recovery_time)
             for fault, recovery_time in zip(self.by_kind["fault"], end_times)
             if fault.start < end_time and start_time < recovery_time
         ]
 
+    def measure_fault_free_time(self, start_time: float, end_time: float) -> float:
+        """Returns the seconds of an interval that no fault overlaps."""
+        total_s = 0.0
+        for fault in sorted(self.find_faults(start_time, end_time), key=lambda fault: fault.start):
+            total_s += max(0, fault.start - start_time)
+            start_time = max(start_time, fault.end)
+        return total_s + max(0, end_time - start_time)
+
     def has_node_fault(self, node: str, start_time: float, end_time: float) -> bool:
-        """A fault without a node affects all, and `load` records none."""
-        faults = self.find_faults(start_time, end_time)
-        return not self.begin.body["has_shared_clock"] or any(not each.node or node in each.node.split() for each in faults)
+        """A fault without a node affects all."""
+        return any(not fault.node or node in fault.node.split() for fault in self.find_faults(start_time, end_time))
+
+    def find_markers(self, kind: str, start_time: float, end_time: float) -> list[Exchange]:
+        """Returns the markers of one kind that the faults which overlap an interval have written until end_time."""
+        first_time = min((fault.start for fault in self.find_faults(start_time, end_time)), default=math.inf)
+        return [marker for marker in self.by_kind[kind] if first_time <= marker.start < end_time]
 
     def has_site_reboot(self, start_time: float, end_time: float) -> bool:
-        """Only a power loss stands for a reboot: a site that is merely restarted keeps its ages. `load` records no fault."""
-        first_time = min((fault.start for fault in self.find_faults(start_time, end_time)), default=math.inf)
-        return not self.begin.body["has_shared_clock"] or any(
-            loss.node.startswith("site-") and first_time <= loss.start < end_time for loss in self.by_kind["power_loss"]
-        )
+        """Only a power loss stands for a reboot: a site that is merely restarted keeps its ages."""
+        return any(loss.node.startswith("site-") for loss in self.find_markers("power_loss", start_time, end_time))
+
+    def find_site_changes(self, start_time: float, end_time: float) -> list[Exchange]:
+        """Returns the additions and removals of the added site that can have taken effect in an interval."""
+        return self.find_markers("site_change", start_time, end_time)
+
+    def has_site_removal(self, start_time: float, end_time: float) -> bool:
+        return any(change in self.by_kind["site_change"][1::2] for change in self.find_site_changes(start_time, end_time))
+
+    def find_memberships(self, start_time: float, end_time: float) -> list[set[int]]:
+        """Returns the sets of sites that the cluster can have had in an interval."""
+        without_added, with_added = set(model.SITE_IDS), {*model.SITE_IDS, model.ADDED_SITE_ID}
+        if self.find_site_changes(start_time, end_time):
+            return [without_added, with_added]
+        return [with_added if sum(change.start < end_time for change in self.by_kind["site_change"]) % 2 else without_added]
 
     def _create_answer(self, request: model.Row, submit_time: float, read: Exchange) -> Answer:
         answer = Answer(request, submit_time, read, ())
-        site_sets = [set(model.SITE_IDS)]
-        if read.kind == "role_query":
-            granted_sets = (rights.find_sites(answer.sql) for rights in self.find_rights(submit_time, read.end))
-            site_sets = [site_ids for site_ids in granted_sets if site_ids is not None]
-        writer = saved_tables.find_writer(answer.sql)
+        version_time = answer.version / 1e6
         first_submit_time = self._first_submit_times.setdefault((answer.sql, answer.version), submit_time)
-        start_time = first_submit_time if "as_of_version" in request else submit_time
+        if "as_of_version" not in request:
+            start_time, end_time = submit_time, read.end
+        elif self.begin.body["has_shared_clock"]:
+            start_time, end_time = version_time - CLOCK_TOLERANCE_MS / 1000, version_time + CLOCK_TOLERANCE_MS / 1000
+        else:
+            start_time, end_time = first_submit_time, read.end
+        site_sets = self.find_memberships(min(start_time, version_time), end_time)
+        if read.kind == "role_query":
+            granted_sets = [rights.find_sites(answer.sql) for rights in self.find_rights(submit_time, read.end)]
+            site_sets = [granted & members for granted in granted_sets if granted is not None for members in site_sets]
+        writer = saved_tables.find_writer(answer.sql)
         scopes = [
             Scope(tuple(sorted(site_ids.difference(answer.excluded_site_ids))), answer.excluded_site_ids, sequence)
             for site_ids in site_sets
-            for sequence in (self.batches[writer].find_sequences(start_time, read.end) if writer else [0])
+            for sequence in (self.batches[writer].find_sequences(start_time, end_time) if writer else [0])
         ]
         return replace(answer, scopes=tuple(dict.fromkeys(scopes)))
 

@@ -34,6 +34,9 @@ class LoadOptions:
     query_mix: str
     uses_psql: bool
     has_shared_clock: bool
+    max_wait_s: float
+    allows_refusals: bool
+    required_paths: list[str]
 
 
 class Load:
@@ -104,6 +107,9 @@ class Load:
                 (3, roles.change_rights),
                 (0.4, roles.start_query),
                 (0.2, roles.read_again),
+                (2, tables.write_quotas),
+                (0.7, tables.start_swapped_query),
+                *([(0.7, tables.start_past_query)] if self._options.has_shared_clock else []),
             ],
         )
 

@@ -33,6 +33,10 @@ SCHEMA_SETTINGS = {f"site_column.{table}": "exchange_id" for table in SITE_TABLE
 SESSION_COUNTS = {1: 5000, 2: 2500, 3: 1500, 7: 150}
 SITE_IDS = tuple(SESSION_COUNTS)
 OVERFLOW_SITE_ID = 2
+# The membership faults add and remove this exchange, which commits nothing.
+ADDED_SITE_ID = 9
+ADDED_SESSION_COUNT = 800
+ADDED_SITE_DIRECTORY = "added-site"
 MAX_LEG_COUNT = 3
 # The days contain a whole period of four weeks, and partial ones.
 DAY_COUNT = 48
@@ -140,7 +144,7 @@ def create_initial_rows(scale: int) -> Iterator[tuple[int, str, list[Row]]]:
     yield 0, "exchanges", [create_exchange(generator, site_id) for site_id in SITE_IDS]
     yield 0, "carriers", [create_carrier(generator, index) for index in range(CARRIER_COUNT)]
     yield 0, "tariffs", [create_tariff(generator, code) for code in TARIFF_CODES[:-3]]
-    for site_id, session_count in SESSION_COUNTS.items():
+    for site_id, session_count in (*SESSION_COUNTS.items(), (ADDED_SITE_ID, ADDED_SESSION_COUNT)):
         calls = [
             create_call(generator, site_id, session_id, leg)
             for session_id in range(session_count * scale)
@@ -153,11 +157,11 @@ def create_initial_rows(scale: int) -> Iterator[tuple[int, str, list[Row]]]:
 
 
 def write_data(directory: Path, scale: int) -> None:
-    """Writes schema.sql and data/site_<id>/<table>.csv."""
+    """Writes schema.sql and data/site_<id>/<table>.csv. The added site has its own directory."""
     directory.mkdir(parents=True, exist_ok=True)
     (directory / "schema.sql").write_text(SCHEMA)
     for site_id, table, rows in create_initial_rows(scale):
-        path = directory / f"data/site_{site_id}/{table}.csv"
+        path = directory / (ADDED_SITE_DIRECTORY if site_id == ADDED_SITE_ID else f"data/site_{site_id}") / f"{table}.csv"
         path.parent.mkdir(parents=True, exist_ok=True)
         lines = [",".join(rows[0]), *(",".join(map(format_csv_field, row.values())) for row in rows)]
         path.write_text("\n".join(lines) + "\n", encoding="utf-8")

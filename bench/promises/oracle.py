@@ -28,7 +28,7 @@ REWRITES = (
 class Scope:
     """What a query sees: the rows of some sites, and the saved rows after a writer's transaction with some sequence number."""
 
-    site_ids: tuple[int, ...] = model.SITE_IDS
+    site_ids: tuple[int, ...]
     excluded_site_ids: tuple[int, ...] = ()
     sequence: int = 0
 
@@ -100,11 +100,15 @@ class Oracle:
         """Returns the rows in PostgreSQL's text format."""
         # The unary plus keeps SQLite from choosing the primary key over a more selective index.
         site_filter = f"+exchange_id IN ({', '.join(map(str, scope.site_ids))})"
+        saved_rows = (
+            f"SELECT {saved_tables.COLUMN_NAMES} FROM main.targets"
+            f" WHERE first_sequence <= {scope.sequence} AND coalesce(end_sequence > {scope.sequence}, TRUE)"
+        )
         definitions = {table: f"SELECT * FROM main.{table} WHERE {site_filter}" for table in model.SITE_TABLES} | {
             "video_calls": roles.VIEW_DEFINITION,
             "batches": f"SELECT * FROM main.batches WHERE sequence <= {scope.sequence}",
-            "targets": "SELECT writer, target_id, tariff_code, subscriber_id, weight FROM main.targets"
-            f" WHERE first_sequence <= {scope.sequence} AND coalesce(end_sequence > {scope.sequence}, TRUE)",
+            "targets": saved_rows,
+            "quotas": saved_rows,
         }
         sql = f"WITH {', '.join(f'{name} AS NOT MATERIALIZED ({query})' for name, query in definitions.items())} {sql}"
         sql = sql.replace("excluded_sites()", f"'{{{','.join(map(str, scope.excluded_site_ids))}}}'")

@@ -6,6 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from faults import Fault, FaultInjector
 from network import partition
+from record import Exchange
 
 LINK_PROFILE = "bodega"
 CUT_LINK = "20mbit,40ms,100%"
@@ -38,6 +39,7 @@ class OverlappingFaultInjector(FaultInjector):
 
     def _partition_nodes(self, names: list[str]) -> None:
         others = [name for name in self._api.roles if name not in names]
+        self._recorder.write_exchange(Exchange("partition", names[0]))
         with partition(self._cluster, names, others, is_one_way=self._random.random() < 0.3):
             time.sleep(self._random.uniform(3, 15))
 

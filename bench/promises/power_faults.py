@@ -15,6 +15,12 @@ from record import Exchange
 EXT4_IOC_SHUTDOWN = 0x8004587D
 EXT4_GOING_FLAGS_NOLOGFLUSH = 2
 IMAGE_SIZE = "4G"
+# Runs a command with a new boot id, and a monotonic clock that starts again. $0 is a directory for the id's file.
+REBOOT_SCRIPT = """
+file=$(mktemp "$0/boot-id-XXXXXX") && cat /proc/sys/kernel/random/uuid >"$file" &&
+mount --bind "$file" /proc/sys/kernel/random/boot_id &&
+exec unshare --time --fork --monotonic=$((10 - $(cut -d. -f1 /proc/uptime))) "$@"
+"""
 
 
 def mount_image(node_directory: Path) -> None:
@@ -28,6 +34,8 @@ def move_nodes_to_images(cluster: ClusterDriver) -> None:
     stamp_files = list((cluster.directory / "nodes").rglob("*.stamp"))
     for stamp_file in stamp_files:
         stamp_file.unlink()
+    # The nodes' own mount namespaces must follow each unmount, or they would keep the image's file system.
+    subprocess.run(["mount", "--bind", "--make-shared", *[cluster.directory / "nodes"] * 2], check=True)
     for name in cluster.get_names():
         directory = cluster.directory / "nodes" / name
         command = ["mkfs.ext4", "-q", "-d", directory, directory.with_suffix(".img"), IMAGE_SIZE]
@@ -39,6 +47,8 @@ def move_nodes_to_images(cluster: ClusterDriver) -> None:
     # Without its stamp, a node could never mistake a power loss for a restore.
     if missing_files := [stamp_file for stamp_file in stamp_files if not stamp_file.exists()]:
         raise RuntimeError(f"The nodes have not written their stamps again: {missing_files=}")
+    # From now on, a node starts only after a power loss or on a new disk.
+    cluster.wrapper = ["unshare", "--mount", "--propagation=slave", "sh", "-c", REBOOT_SCRIPT, str(cluster.directory)]
 
 
 def discard_unsynchronized_writes(node_directory: Path) -> None:

@@ -56,8 +56,9 @@ class Rights:
         if sql == SAVED_TABLE_SQL:
             return set() if self.has_saved_table else None
         if sql == VIEW_SQL and self.has_view:
-            return set(model.SITE_IDS)
-        return set(self.site_ids) if self.is_reader and (self.has_charge or ".charge" not in sql) else None
+            return {*model.SITE_IDS, model.ADDED_SITE_ID}
+        site_ids = {*self.site_ids, *([model.ADDED_SITE_ID] if self.has_all_sites else [])}
+        return site_ids if self.is_reader and (self.has_charge or ".charge" not in sql) else None
 
     def is_revoked_by(self, later: "Rights", sql: str) -> bool:
         """Returns whether the change to later fails a running query, as the table of revocations in docs/roles.md says."""

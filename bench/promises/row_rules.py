@@ -16,6 +16,8 @@ from oracle import Oracle, Scope, TextRows
 from queries import is_ordered
 from record import Exchange
 
+CUT_OFF_TIMEOUT_S = 30
+
 
 def check_rows(history: History) -> Iterator[Violation]:
     answers = []
@@ -33,6 +35,7 @@ def check_rows(history: History) -> Iterator[Violation]:
         else:
             yield Violation("wrong answer", answer.read, f"{differences[-1]}, sql={answer.sql}, scopes={answer.scopes}")
     yield from check_saved_versions(exact_answers)
+    yield from check_site_sets(exact_answers)
     yield from check_stored_results(history, exact_answers)
 
 
@@ -45,12 +48,15 @@ def split_extracts(history: History, dump: Answer) -> Iterator[Answer]:
         rows = rows_by_sequence[sequence]
         reply = {"snapshot_version": rows[0][0] if rows else 0, "rows": [row[1:] for row in rows], "row_count": len(rows)}
         read = replace(dump.read, key=f"extract {sequence}", reply=reply)
-        yield Answer({"sql": f"SELECT {saved_tables.EXTRACT_COLUMNS}"}, dump.submit_time, read, (Scope(),))
+        attempts = history.batches[saved_tables.EXTRACT_WRITER].attempts.get(sequence, [dump.read])
+        site_sets = history.find_memberships(min(attempts[0].start, int(reply["snapshot_version"]) / 1e6), attempts[-1].end)
+        scopes = tuple(Scope(tuple(sorted(site_ids))) for site_ids in site_sets)
+        yield Answer({"sql": f"SELECT {saved_tables.EXTRACT_COLUMNS}"}, dump.submit_time, read, scopes)
 
 
 def check_saved_versions(answers: list[Answer]) -> Iterator[Violation]:
     """A version has one state of a saved table, and a later version has no earlier state."""
-    for writer in saved_tables.WRITERS:
+    for writer in saved_tables.ALL_WRITERS:
         reads = sorted((each for each in answers if saved_tables.find_writer(each.sql) == writer), key=lambda each: each.version)
         min_sequence = 0
         for version, group in itertools.groupby(reads, lambda answer: answer.version):
@@ -62,14 +68,27 @@ def check_saved_versions(answers: list[Answer]) -> Iterator[Violation]:
             min_sequence = min(sequences, default=min_sequence)
 
 
+def check_site_sets(answers: list[Answer]) -> Iterator[Violation]:
+    """The operator's answers at one version either all have the added site, or all lack it."""
+    memberships_by_version: dict[int, set[bool]] = defaultdict(lambda: {False, True})
+    for answer in answers:
+        if answer.read.kind != "role_query" and model.ADDED_SITE_ID not in answer.excluded_site_ids:
+            memberships = {model.ADDED_SITE_ID in scope.site_ids for scope in answer.scopes}
+            if memberships.isdisjoint(memberships_by_version[answer.version]):
+                yield Violation("two sets of sites for one version", answer.read, f"version={answer.version}, sql={answer.sql}")
+            else:
+                memberships_by_version[answer.version] &= memberships
+
+
 def check_stored_results(history: History, answers: list[Answer]) -> Iterator[Violation]:
     """A user reads a stored result only while its rights cover that result's columns and sites.
 
-    A coordinator that is cut off may not know of a revocation.
+    A coordinator that is cut off may not know of a revocation for CUT_OFF_TIMEOUT_S.
     """
     answers_by_key = {answer.read.key: answer for answer in answers}
     for read in history.by_kind["role_reread"]:
-        if any(read.node in fault.node.split() for fault in history.find_faults(read.start, read.end)):
+        partitions = history.find_markers("partition", read.start, read.end)
+        if any(each.node == read.node and read.start < each.start + CUT_OFF_TIMEOUT_S for each in partitions):
             continue
         if read.status == 200 and read.reply["has_rows"] and (answer := answers_by_key.get(read.key)):
             granted_sets = [rights.find_sites(answer.sql) for rights in history.find_rights(read.start, read.end)]
@@ -84,7 +103,7 @@ def compare_in_parallel(history: History, answers: list[Answer]) -> Iterator[tup
     shares: list[list[Answer]] = [[] for _ in range(worker_count)]
     for answer in sorted(answers, key=lambda answer: answer.version):
         shares[hash((answer.version, answer.sql)) % worker_count].append(answer)
-    batches = {writer: history.batches[writer].effects for writer in saved_tables.WRITERS}
+    batches = {writer: history.batches[writer].effects for writer in saved_tables.ALL_WRITERS}
     with ProcessPoolExecutor(worker_count) as executor:
         compare = partial(compare_answers, history.begin.body["scale"], history.ordered_commits, batches)
         for share, differences in zip(shares, executor.map(compare, shares)):

@@ -7,7 +7,8 @@ from dataclasses import replace
 import model
 import roles
 import saved_tables
-from check import UNKNOWN_AGE_MS
+from availability_defects import add_fault, remove_faults
+from availability_rules import UNKNOWN_AGE_MS
 from history import Answer, History
 from queries import EXCLUSION_SQL
 from record import Exchange
@@ -20,8 +21,9 @@ def list_answers(history: History, sql: str) -> list[Answer]:
     return sorted((answer for answer in history.answers if answer.sql == sql), key=lambda answer: answer.version)
 
 
-def list_saved_dumps(history: History) -> list[Answer]:
-    return list_answers(history, saved_tables.TARGET_DUMP.format(WRITER))
+def list_saved_dumps(history: History, is_past: bool = False) -> list[Answer]:
+    dumps = list_answers(history, saved_tables.create_dump(WRITER))
+    return [answer for answer in dumps if ("as_of_version" in answer.request) == is_past]
 
 
 def find_view_answer(history: History) -> Answer:
@@ -38,8 +40,7 @@ def exclude_without_request(_: list[Exchange], history: History) -> None:
 
 
 def exclude_healthy_site(record: list[Exchange], history: History) -> None:
-    history.begin.body["has_shared_clock"] = True
-    record[:] = [exchange for exchange in record if exchange.kind != "fault"]
+    remove_faults(record)
     list_answers(history, EXCLUSION_SQL)[0].read.reply["excluded_sites"] = [1]
 
 
@@ -64,11 +65,17 @@ def take_old_snapshot_despite_exclusion(_: list[Exchange], history: History) -> 
     answer.read.reply |= {"staleness_ms": staleness_ms, "stale": True, "lagging_sites": []}
 
 
-def lose_age_after_restart(record: list[Exchange], history: History) -> None:
-    history.begin.body["has_shared_clock"] = True
+def wait_without_fault_despite_exclusion(record: list[Exchange], history: History) -> None:
     answer = list_answers(history, EXCLUSION_SQL)[0]
-    record[:] = [exchange for exchange in record if exchange.kind not in ("fault", "recovery", "power_loss")]
-    record.append(Exchange("fault", "site-1", "kill store", start=answer.submit_time, end=answer.submit_time))
+    remove_faults(record)
+    answer.read.end = answer.submit_time + 60
+    answer.read.reply |= {"staleness_ms": 60_001, "stale": True, "lagging_sites": []}
+
+
+def lose_age_after_restart(record: list[Exchange], history: History) -> None:
+    answer = list_answers(history, EXCLUSION_SQL)[0]
+    remove_faults(record)
+    add_fault(record, "site-1", answer.submit_time, answer.read.end)
     answer.read.reply |= {"staleness_ms": UNKNOWN_AGE_MS, "stale": True, "lagging_sites": []}
 
 
@@ -113,13 +120,15 @@ def read_after_revocation(_: list[Exchange], history: History) -> None:
 
 
 def read_result_after_revocation(record: list[Exchange], history: History) -> None:
-    end_time = record[-1].end
+    """The coordinator has a fault, but is not cut off."""
+    end_time = history.end_time
+    add_fault(record, "coordinator-1", end_time, end_time + 2)
     revocation = copy.deepcopy(history.batches[roles.WRITER].effects[-1])
     revocation["sequence"] += 1
     revocation["rights"] |= {"is_reader": False, "has_view": False}
     record.append(Exchange("batch", "", roles.WRITER, revocation, reply={}, start=end_time, end=end_time))
     key = find_view_answer(history).read.key
-    record.append(Exchange("role_reread", "", key, None, 200, {"has_rows": True}, start=end_time + 1, end=end_time + 1))
+    record.append(Exchange("role_reread", "coordinator-1", key, None, 200, {"has_rows": True}, start=end_time + 1, end=end_time + 1))
 
 
 def deny_granted_query(_: list[Exchange], history: History) -> None:
@@ -135,6 +144,7 @@ DEFECTS: dict[Callable[[list[Exchange], History], None], str] = {
     count_excluded_site: "wrong answer",
     wait_despite_exclusion: "stale despite exclusion",
     take_old_snapshot_despite_exclusion: "stale despite exclusion",
+    wait_without_fault_despite_exclusion: "stale despite exclusion",
     lose_age_after_restart: "stale despite exclusion",
     lose_saved_row: "wrong answer",
     lose_saved_transactions: "wrong answer",

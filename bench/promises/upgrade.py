@@ -30,7 +30,6 @@ class Upgrade:
 
     def upgrade_all(self, settings: dict[str, str]) -> None:
         self._stop_old_nodes(list(self._client.api.roles))
-        self._client.recorder.write_exchange(Exchange("upgrade"))
         self._cluster.start_nodes(settings)
         self._upgraded.set()
 
@@ -52,7 +51,6 @@ class Upgrade:
         outage.end = time.time()
         self._client.recorder.write_exchange(outage)
         self._stop_old_nodes([site_name])
-        self._client.recorder.write_exchange(Exchange("upgrade"))
         self._cluster.start(site_name)
 
     def _stop_old_nodes(self, names: list[str]) -> None:
@@ -61,6 +59,8 @@ class Upgrade:
             os.kill(pid, self._signal)
         wait_until(lambda: not any(map(is_running, pids)), f"the exit of {names}")
         self._cluster.launcher = self._launcher
+        for name in names:
+            self._client.recorder.write_exchange(Exchange("upgrade", name))
 
     def _run_recurring_queries(self) -> list[str]:
         """Returns their idempotency keys."""
