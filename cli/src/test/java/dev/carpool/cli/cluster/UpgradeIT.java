@@ -7,13 +7,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.carpool.core.Json;
+import dev.carpool.core.testing.TestingPorts;
+import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -23,6 +27,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,8 +39,22 @@ import org.junit.jupiter.params.provider.CsvSource;
 class UpgradeIT {
     private static final List<String> NODE_NAMES = List.of("coordinator-1", "hub-1", "site-0", "site-1", "site-2");
 
+    private static final int MAX_RUNNING_QUERY_ATTEMPT_COUNT = 4;
+
+    private static FileLock portLock;
+
     @TempDir
     Path directory;
+
+    @BeforeAll
+    static void lockPorts() throws IOException {
+        portLock = TestingPorts.lockFixedPorts();
+    }
+
+    @AfterAll
+    static void releasePorts() throws IOException {
+        portLock.release();
+    }
 
     @ParameterizedTest
     @CsvSource({
@@ -162,12 +183,6 @@ class UpgradeIT {
             ClusterFile.Node coordinator = nodes.getNode("coordinator-1");
             chain.cluster.startNodes(nodes.nodes());
 
-            // Query 10 was running at the kill. It times out if the sites start over 8 s after the coordinator.
-            JsonNode outcome = chain.send(coordinator, "/v1/queries/10?wait_ms=60000", null);
-            assertThat(outcome.at(outcome.hasNonNull("error") ? "/error/code" : "/rows/0/0")
-                            .asText())
-                    .as(outcome.toString())
-                    .isIn("35.50", "57014", "08006");
             assertGrantsAreKept(coordinator);
 
             assertThatIOException()
@@ -189,6 +204,32 @@ class UpgradeIT {
                                 .isEqualTo(sum.getValue()));
             }
         }
+    }
+
+    /**
+     * Query 10 was running at the kill. The archive is older than any timeout, so the query has only 8 s, which a busy machine
+     * can exceed. The archive is then extracted again.
+     */
+    @ParameterizedTest
+    @CsvSource({"4b4bc3cf", "4b4bc3cf-entries"})
+    void answersTheQueryThatWasRunning(String release, @TempDir Path parentDirectory) throws Exception {
+        JsonNode outcome;
+        int attemptCount = 0;
+        do {
+            directory = Files.createDirectory(parentDirectory.resolve("attempt-" + attemptCount));
+            extractCluster(release);
+            try (TestingCluster chain = new TestingCluster(directory)) {
+                ClusterFile nodes = chain.cluster.readClusterFile();
+                chain.cluster.startNodes(nodes.nodes().stream()
+                        .filter(node -> !node.name().equals("coordinator-1"))
+                        .toList());
+                chain.cluster.startNodes(nodes.nodes());
+                outcome = chain.send(nodes.getNode("coordinator-1"), "/v1/queries/10?wait_ms=60000", null);
+            }
+        } while (++attemptCount < MAX_RUNNING_QUERY_ATTEMPT_COUNT
+                && outcome.at("/error/message").asText().contains("timeout"));
+
+        assertThat(outcome.path("rows")).as(outcome.toString()).hasToString("[[\"35.50\"]]");
     }
 
     @ParameterizedTest
@@ -275,6 +316,20 @@ class UpgradeIT {
         return HttpRequest.newBuilder(URI.create(url)).header("Authorization", "Bearer test-token-" + userName);
     }
 
+    /** Gives each stamp the birth time of its copy, in the release's format. Another time would mark its node as restored. */
+    private static void updateBirthTimes(Path nodeDirectory) throws IOException {
+        try (Stream<Path> files = Files.walk(nodeDirectory)) {
+            for (Path file :
+                    files.filter(each -> each.toString().endsWith(".stamp")).toList()) {
+                // Without birth times, the JDK returns the modification time as the creation time.
+                Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+                Instant birthTime = ((FileTime) Files.getAttribute(file, "creationTime")).toInstant();
+                Files.writeString(
+                        file, Files.readString(file).replaceFirst("birth_time=\\S+", "birth_time=" + birthTime));
+            }
+        }
+    }
+
     /** This issues certificates, and the users of an archive that has none. It keeps the rest of each node.json. */
     private ClusterDirectory extractCluster(String release) throws Exception {
         ClusterDirectory files = new ClusterDirectory(Files.createDirectory(directory.resolve("a cluster")));
@@ -286,13 +341,12 @@ class UpgradeIT {
                                 "tar",
                                 "-xzmf",
                                 archive.toString(),
-                                // A copy of a stamp would mark its node as restored from a backup.
-                                "--exclude=*.stamp",
                                 "-C",
                                 files.resolve("").toString())
                         .start()
                         .waitFor())
                 .isZero();
+        updateBirthTimes(files.resolve("nodes"));
         Map<Path, ObjectNode> oldConfigs = new HashMap<>();
         for (String name : NODE_NAMES) {
             oldConfigs.put(files.getNodeFile(name), JsonFiles.read(files.getNodeFile(name), ObjectNode.class));

@@ -9,7 +9,6 @@ import dev.carpool.sql.TestingEdgeValues;
 import dev.carpool.sql.TestingGrammar;
 import dev.carpool.sql.TestingQueryGenerator;
 import dev.carpool.sql.TestingTpch;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -66,12 +65,7 @@ class DifferentialIT {
         try (TestingDatabases databases = TestingBodega.start()) {
             databases.executeOnPostgres(TestingGrammar.readResource("dense-rows.sql"));
             try (TestingMirroredCluster cluster = startRetainingCluster(databases, retained)) {
-                runRounds(
-                        cluster,
-                        grammar,
-                        generateSpecializedQueries(),
-                        () -> grammar.generateSql("query"),
-                        ROUND_COUNT);
+                runRounds(cluster, grammar, List.of(), () -> grammar.generateSql("query"), ROUND_COUNT);
                 // A reference change forces a diff, and every random round may have one.
                 for (int index = 0; index < 3; index++) {
                     cluster.commitDml("UPDATE sales SET quantity = %d WHERE site_id = 1".formatted(index));
@@ -79,9 +73,25 @@ class DifferentialIT {
                     cluster.assertSameAnswers();
                 }
                 assertRetainedPaths(cluster, retained);
+                runSpecializedRounds(cluster, grammar, ROUND_COUNT);
                 if (retained == Retained.COLUMNS) {
                     checkHubRestart(cluster);
                 }
+            }
+        }
+    }
+
+    /** With the default hub.aggregate_repeat_count, queries over these few rows keep scanning the columns. */
+    @Test
+    void answersDenseBodegaQueriesFromColumnsAtTheDefaultThreshold() throws Exception {
+        TestingGrammar grammar = new TestingGrammar("bodega.txt", random);
+        try (TestingDatabases databases = TestingBodega.start()) {
+            databases.executeOnPostgres(TestingGrammar.readResource("dense-rows.sql"));
+            try (TestingMirroredCluster cluster =
+                    startCluster(databases, SharingMode.FULL, Map.of("retention.materialization", "always"))) {
+                runRounds(cluster, grammar, List.of(), () -> grammar.generateSql("query"), ROUND_COUNT);
+                assertThat(cluster.readUsedPaths())
+                        .contains(ExecutionPath.RETAINED_COLUMNS, ExecutionPath.HUB_JAVA_SCAN);
             }
         }
     }
@@ -110,14 +120,11 @@ class DifferentialIT {
             databases.executeOnPostgres(TestingGrammar.readResource("dense-rows.sql"));
             try (TestingMirroredCluster cluster = startCluster(
                     databases, mode, Map.of("planner.min_reduction_bytes", "-1", "hub.min_partitioned_cells", "0"))) {
-                runRounds(
-                        cluster,
-                        grammar,
-                        generateSpecializedQueries(),
-                        () -> grammar.generateSql("expensive_query"),
-                        mode == SharingMode.FULL ? ROUND_COUNT : 1);
+                int roundCount = mode == SharingMode.FULL ? ROUND_COUNT : 1;
+                runRounds(cluster, grammar, List.of(), () -> grammar.generateSql("expensive_query"), roundCount);
                 assertThat(cluster.readUsedPaths())
                         .contains(ExecutionPath.KEY_QUERY, ExecutionPath.PARTITIONED_RESIDUAL);
+                runSpecializedRounds(cluster, grammar, roundCount);
             }
         }
     }
@@ -253,9 +260,16 @@ class DifferentialIT {
         assertThat(cluster.readUsedPaths()).contains(ExecutionPath.HUB_SUMMARY);
     }
 
-    /** They have their own generator, so a new form changes no other query or transaction of a seed. */
-    private static List<String> generateSpecializedQueries() throws IOException {
-        return new TestingGrammar("bodega.txt", new Random(SEED)).generateEachAlternative("specialized_query");
+    /**
+     * Adds one query of each specialized form to the earlier queries. Call it after the assertions on the used paths, which
+     * these forms alone could satisfy. They have their own generator, so a new form changes no other query of a seed.
+     */
+    private void runSpecializedRounds(TestingMirroredCluster cluster, TestingGrammar grammar, int roundCount)
+            throws Exception {
+        List<String> forms =
+                new TestingGrammar("bodega.txt", new Random(SEED)).generateEachAlternative("specialized_query");
+        List<String> earlier = cluster.listSubmittedQueries();
+        runRounds(cluster, grammar, forms, () -> earlier.get(random.nextInt(earlier.size())), roundCount);
     }
 
     private void checkBodega(SharingMode mode, int roundCount) throws Exception {

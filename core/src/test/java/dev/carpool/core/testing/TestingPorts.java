@@ -18,7 +18,10 @@ import java.util.List;
  */
 public final class TestingPorts {
     private static final int FIRST_PORT = 6_000;
-    private static final int END_PORT = 12_000;
+    private static final int END_PORT = 11_900;
+
+    /** The ports from END_PORT on, which stored clusters have in their logs and so cannot change. */
+    private static final int FIXED_PORT_COUNT = 100;
 
     /** Stays open, since closing any channel of a file releases the process's locks on it. */
     private static final FileChannel LOCK_CHANNEL = openLockFile();
@@ -40,6 +43,11 @@ public final class TestingPorts {
             }
         }
         throw new IOException("No port from %d to %d is free".formatted(FIRST_PORT, END_PORT - 1));
+    }
+
+    /** Waits until no other test JVM uses the fixed ports, and keeps them until the lock is released. */
+    public static FileLock lockFixedPorts() throws IOException {
+        return LOCK_CHANNEL.lock(END_PORT, FIXED_PORT_COUNT, false);
     }
 
     private static FileChannel openLockFile() {
