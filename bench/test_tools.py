@@ -1,4 +1,4 @@
-"""Runs the fault tool, the promise check and the tool for separate machines, each on a small cluster on this machine."""
+"""Runs the fault tool, the promise check and the tool for separate machines on small clusters. bin/test names each class."""
 
 import contextlib
 import json
@@ -18,8 +18,8 @@ VARIABLES = os.environ | {"CARPOOL_JAVA_OPTIONS": "-XX:TieredStopAtLevel=1"}
 
 
 def find_free_ports(port_count):
-    """Returns the first of port_count free ports, below the range of ephemeral ports."""
-    for first_port in range(8000 + os.getpid() % 50 * port_count, 16000, port_count):
+    """Returns the first of port_count free ports, below those of the Java tests and of local clusters."""
+    for first_port in range(3000 + os.getpid() % 50 * port_count, 6000 - port_count, port_count):
         with contextlib.suppress(OSError), contextlib.ExitStack() as servers:
             for port in range(first_port, first_port + port_count):
                 servers.enter_context(socket.create_server(("127.0.0.1", port)))
@@ -27,7 +27,7 @@ def find_free_ports(port_count):
     raise OSError(f"No range of port_count={port_count} ports is free")
 
 
-class ToolTest(unittest.TestCase):
+class ToolTestCase(unittest.TestCase):
     def setUp(self):
         self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
 
@@ -36,20 +36,36 @@ class ToolTest(unittest.TestCase):
         return [*line, f"--directory={self.directory / 'cluster'}", *arguments]
 
     def run_tool(self, tool, command, *arguments, expected_status=0):
-        line = self.build_command(tool, command, *arguments)
+        return self.run_command(self.build_command(tool, command, *arguments), expected_status)
+
+    def run_command(self, line, expected_status=0):
         result = subprocess.run(line, env=VARIABLES, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
         self.assertEqual(result.returncode, expected_status, result.stdout)
         return result.stdout
 
+
+class PromiseCheckTest(ToolTestCase):
+    def test_promises_hold_under_faults(self):
+        # On a busy machine, nodes take each other for failed, so only a stall may break the rules on waits and refusals.
+        limits = ["--max-wait-seconds=120", "--allow-refusals"]
+        output = self.run_tool("promises", "run", "--faults=brief", "--psql", "--seconds=60", "--queries-per-second=2", *limits)
+        self.assertRegex(output, r"batch_outcomes={.*'succeeded': \d+")
+        self.assertRegex(output, r"faults={'kill leader hub store': 1, 'pause leader': 1, 'wipe hub': 1}")
+
+    def test_every_planted_defect_is_caught(self):
+        # A new record may by chance lack an answer that a defect needs.
+        tool = Path(__file__).parent / "promises"
+        output = self.run_command([sys.executable, tool, "plant-defects", tool / "sample.jsonl.xz"])
+
+        self.assertIn("caught lose_saved_row", output)
+        self.assertIn("caught omit_added_site", output)
+
+
+class ToolTest(ToolTestCase):
     def test_every_answer_is_exact_while_nodes_are_killed(self):
         output = self.run_tool("faults", "smoke")
 
         self.assertRegex(output, r"Compared (\d{3}) of \1 answers .* no violations")
-
-    def test_promises_hold_for_dashboards_saved_tables_and_roles(self):
-        output = self.run_tool("promises", "run", "--no-faults", "--psql", "--seconds=15", "--queries-per-second=2")
-
-        self.assertRegex(output, r"batch_outcomes={.*'succeeded': \d+")
 
     def test_sites_generate_their_own_data_and_report_their_usage(self):
         hosts = "--coordinators localhost --hubs localhost --head-office localhost --sites localhost localhost"

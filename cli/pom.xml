@@ -8,6 +8,11 @@
   </parent>
   <artifactId>carpool-cli</artifactId>
 
+  <properties>
+    <!-- Separates the files of concurrent runs of the integration tests. -->
+    <test.job>all</test.job>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.carpool</groupId>
@@ -133,20 +138,20 @@
       </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
-        <version>3.5.6</version>
         <configuration>
           <argLine>${test.jvm.options}</argLine>
           <environmentVariables>
             <CARPOOL_JAVA_OPTIONS>${test.compiler.option}</CARPOOL_JAVA_OPTIONS>
           </environmentVariables>
-          <!-- Each class starts its own cluster: one at a time on a small machine, and four on 32 cores. -->
-          <forkCount>0.125C</forkCount>
+          <!-- Each class starts its own cluster: one at a time on a small machine, and five on 32 cores. -->
+          <forkCount>0.16C</forkCount>
           <!-- This starts the longest classes first. -->
           <runOrder>reversealphabetical</runOrder>
           <systemPropertyVariables>
             <carpool.home>${project.build.directory}/carpool</carpool.home>
           </systemPropertyVariables>
-          <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <tempDir>failsafe-${test.job}</tempDir>
+          <summaryFile>${project.build.directory}/failsafe-reports/summary-${test.job}.xml</summaryFile>
         </configuration>
         <executions>
           <execution>

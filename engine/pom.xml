@@ -8,6 +8,11 @@
   </parent>
   <artifactId>carpool-engine</artifactId>
 
+  <properties>
+    <!-- The random tests run the engine's loops often enough for the optimizing compiler. These are the options of bin/carpool. -->
+    <test.compiler.option>-XX:+UnlockDiagnosticVMOptions -XX:-ReduceAllocationMerges -XX:+UseCompactObjectHeaders</test.compiler.option>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.carpool</groupId>
