@@ -10,8 +10,14 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -44,16 +50,45 @@ final class SessionMemoryTest {
         assertSessionsAreLimited(directory, SessionMemoryTest::declareCatalogCursors);
     }
 
+    /** Together, the messages and their texts exceed twice HEAP_MIB. */
+    @Test
+    void simultaneousLargeInsertsDoNotExhaustTheHeap(@TempDir Path directory) throws Exception {
+        String sql = "INSERT INTO notes VALUES (1) /* %s */".formatted("x".repeat(3 << 20));
+        Process server = startServer(directory);
+        try (ExecutorService clients = Executors.newCachedThreadPool()) {
+            String url = readUrl(server) + "?preferQueryMode=simple";
+            CyclicBarrier start = new CyclicBarrier(40);
+            Callable<Integer> insert = () -> {
+                try (Connection connection = DriverManager.getConnection(url, "ann", "ann");
+                        Statement statement = connection.createStatement()) {
+                    statement.execute("CREATE TEMP TABLE notes (id integer)");
+                    start.await();
+                    return statement.executeUpdate(sql);
+                }
+            };
+
+            for (Future<Integer> rowCount : clients.invokeAll(Collections.nCopies(start.getParties(), insert))) {
+                assertThat(rowCount.get()).isEqualTo(1);
+            }
+        } finally {
+            server.destroyForcibly().waitFor();
+        }
+    }
+
+    private static String readUrl(Process server) {
+        return server.inputReader()
+                .lines()
+                .filter(line -> line.startsWith(URL_PREFIX))
+                .findFirst()
+                .orElseThrow();
+    }
+
     private static void assertSessionsAreLimited(Path directory, ThrowingConsumer<Connection> fillSession)
             throws Exception {
         Process server = startServer(directory);
         List<Connection> connections = new ArrayList<>();
         try {
-            String url = server.inputReader()
-                    .lines()
-                    .filter(line -> line.startsWith(URL_PREFIX))
-                    .findFirst()
-                    .orElseThrow();
+            String url = readUrl(server);
             assertThatThrownBy(() -> {
                         while (connections.size() < SESSION_COUNT) {
                             connections.add(DriverManager.getConnection(url, "ann", "ann"));

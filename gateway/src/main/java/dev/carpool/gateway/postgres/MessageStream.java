@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The framing of the PostgreSQL protocol over a blocking socket. A write blocks while the client does not read. */
 final class MessageStream {
     private static final int MAX_HANDSHAKE_MESSAGE_LENGTH = 10_000;
-    private static final int MAX_MESSAGE_LENGTH = 8 << 20;
+    static final int MAX_MESSAGE_LENGTH = 8 << 20;
     private static final int LOOKAHEAD_LENGTH = 4096;
 
     private final Socket plainSocket;
@@ -27,6 +27,7 @@ final class MessageStream {
     private DataInputStream input;
     private OutputStream output;
     private @Nullable CarpoolException framingError;
+    private MessageMemory.@Nullable Reservation reservation;
     private int maxMessageLength = MAX_HANDSHAKE_MESSAGE_LENGTH;
 
     MessageStream(Socket socket) throws IOException {
@@ -53,6 +54,11 @@ final class MessageStream {
         maxMessageLength = MAX_MESSAGE_LENGTH;
     }
 
+    /** Counts each later message until the next one is read. */
+    void setReservation(MessageMemory.Reservation newReservation) {
+        reservation = newReservation;
+    }
+
     /** Reads one of the first messages of a connection, which have no type byte. */
     FrontendMessage readStartupMessage() throws IOException {
         return new FrontendMessage('\0', readBody());
@@ -62,6 +68,9 @@ final class MessageStream {
     FrontendMessage readMessage() throws IOException {
         if (framingError != null) {
             throw framingError;
+        }
+        if (reservation != null) {
+            reservation.close();
         }
         char type = (char) input.readUnsignedByte();
         return new FrontendMessage(type, readBody());
@@ -126,6 +135,9 @@ final class MessageStream {
                     ErrorCode.PROTOCOL_VIOLATION,
                     "invalid message length %d; the limit is %d".formatted(length, maxMessageLength));
             throw framingError;
+        }
+        if (reservation != null) {
+            reservation.reserveMessage(length);
         }
         byte[] body = input.readNBytes(length - Integer.BYTES);
         if (body.length < length - Integer.BYTES) {

@@ -38,9 +38,16 @@ final class QueryProtocol {
 
     private static final Pattern INSERT_KEYWORD = Pattern.compile("(?i)insert\\s+into");
 
-    /** The tokens of the largest message can take 300 MiB. */
-    private static final Semaphore LARGE_INSERTS =
-            new Semaphore(Math.toIntExact(1 + (Runtime.getRuntime().maxMemory() >> 31)), true);
+    private static final int MAX_UNCOUNTED_INSERT_LENGTH = 64 << 10;
+
+    /** In characters. The tokens of the largest message can take 300 MiB, and its values stay on the heap while it runs. */
+    private static final Semaphore INSERT_TEXTS = new Semaphore(
+            Math.clamp(
+                    MessageStream.MAX_MESSAGE_LENGTH
+                            * (1 + (Runtime.getRuntime().maxMemory() >> 31)),
+                    1,
+                    Integer.MAX_VALUE),
+            true);
 
     private final MessageStream stream;
     private final Session session;
@@ -65,8 +72,20 @@ final class QueryProtocol {
      */
     void serveMessages() throws IOException {
         sendReadyForQuery();
+        try (MessageMemory.Reservation reservation = MessageMemory.PROCESS.createReservation(
+                Objects.requireNonNull(reportedSettings.get("session_authorization")))) {
+            stream.setReservation(reservation);
+            handleMessages();
+        }
+    }
+
+    private void handleMessages() throws IOException {
         boolean isIdle = true;
-        for (FrontendMessage message = stream.readMessage(); message.getType() != 'X'; message = stream.readMessage()) {
+        while (true) {
+            FrontendMessage message = stream.readMessage();
+            if (message.getType() == 'X') {
+                return;
+            }
             loginCheck.run();
             char type = message.getType();
             if ("dcf".indexOf(type) >= 0) {
@@ -80,8 +99,7 @@ final class QueryProtocol {
             }
             isIdle = type == 'S' || (type == 'Q' && !isSkippingUntilSync);
             if (!isSkippingUntilSync) {
-                FrontendMessage request = message;
-                runOrReportError(() -> handleMessage(request));
+                runOrReportError(() -> handleMessage(message));
             }
             if (isIdle) {
                 runOrReportError(session::commitImplicitTransaction);
@@ -130,11 +148,25 @@ final class QueryProtocol {
         latestSql = sql;
         session.getStatements().remove("");
         session.getPortals().remove("");
-        if (sql.length() > QueryRequest.MAX_SQL_LENGTH) {
-            stream.write(new BackendMessage('C')
-                    .addString(executeLargeInsert(sql).tag().apply(0L)));
+        if (sql.length() <= MAX_UNCOUNTED_INSERT_LENGTH
+                || !INSERT_KEYWORD.matcher(sql).find()) {
+            QueryRequest.checkSqlLength(sql);
+            executeStatements(sql);
             return;
         }
+        INSERT_TEXTS.acquireUninterruptibly(sql.length());
+        try {
+            if (sql.length() > QueryRequest.MAX_SQL_LENGTH) {
+                executeLargeInsert(sql);
+            } else {
+                executeStatements(sql);
+            }
+        } finally {
+            INSERT_TEXTS.release(sql.length());
+        }
+    }
+
+    private void executeStatements(String sql) throws IOException {
         for (Iterator<StatementSource> statements =
                         StatementParser.parseSources(sql).iterator();
                 statements.hasNext(); ) {
@@ -153,21 +185,12 @@ final class QueryProtocol {
         }
     }
 
-    private Result executeLargeInsert(String sql) {
-        if (!INSERT_KEYWORD.matcher(sql).find()) {
-            QueryRequest.checkSqlLength(sql);
-        }
-        Result result;
-        LARGE_INSERTS.acquireUninterruptibly();
-        try {
-            StatementSource source = StatementParser.parseLargeInsert(sql);
-            session.startStatement(source);
-            result = session.executeStatement(source.statement(), List.of());
-        } finally {
-            LARGE_INSERTS.release();
-        }
+    private void executeLargeInsert(String sql) throws IOException {
+        StatementSource source = StatementParser.parseLargeInsert(sql);
+        session.startStatement(source);
+        Result result = session.executeStatement(source.statement(), List.of());
         session.commitImplicitTransaction();
-        return result;
+        stream.write(new BackendMessage('C').addString(result.tag().apply(0L)));
     }
 
     private void handleParse(FrontendMessage message) throws IOException {
