@@ -10,9 +10,11 @@ import dev.carpool.core.fairness.TaskClass;
 import dev.carpool.core.fairness.WorkOwner;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,12 @@ public final class MemoryPool {
     /** A user without a reservation gets this fraction of the pool beyond the limits, so that it does not wait for another's. */
     private static final int FIRST_RESERVATION_DIVISOR = 64;
 
+    /** A purpose that every query needs may hold this fraction of the pool whatever the others hold, so that one large query stops no small one. */
+    private static final int GUARANTEE_DIVISOR = 32;
+
+    private static final Set<Purpose> GUARANTEED_PURPOSES =
+            EnumSet.of(Purpose.MERGE, Purpose.SMALL_FRAGMENT, Purpose.SCAN);
+
     private final long capacityBytes;
     private final CacheBudget caches;
 
@@ -36,7 +44,7 @@ public final class MemoryPool {
     private final Map<Purpose, Usage> usages = new EnumMap<>(Purpose.class);
 
     /** The memory that belongs to no purpose. */
-    private final Usage unassigned = new Usage();
+    private final Usage unassigned = new Usage(0);
 
     @GuardedBy("this")
     private long reservedBytes;
@@ -47,6 +55,8 @@ public final class MemoryPool {
         MERGE,
         /** The large parts that a residual reads. */
         FRAGMENT,
+        /** The same, if they need at most the purpose's guaranteed bytes, so that they do not queue behind larger ones. */
+        SMALL_FRAGMENT,
         /** A transfer from a site or from another hub. */
         DOWNLOAD,
         /** The codec's models of a column transfer that no query awaits. */
@@ -61,8 +71,13 @@ public final class MemoryPool {
 
     private static final class Usage {
         final FairQueue<PendingReservation> queue = new FairQueue<>(System::nanoTime);
+        final long guaranteedBytes;
         long byteCount;
         int reservationCount;
+
+        Usage(long guaranteedBytes) {
+            this.guaranteedBytes = guaranteedBytes;
+        }
     }
 
     private record PendingReservation(long byteCount, CompletableFuture<Reservation> result) {}
@@ -134,6 +149,10 @@ public final class MemoryPool {
 
     public long getCapacityBytes() {
         return capacityBytes;
+    }
+
+    public Purpose chooseFragmentPurpose(long byteCount) {
+        return byteCount <= capacityBytes / GUARANTEE_DIVISOR ? Purpose.SMALL_FRAGMENT : Purpose.FRAGMENT;
     }
 
     public synchronized long getReservedBytes() {
@@ -231,12 +250,15 @@ public final class MemoryPool {
 
     @GuardedBy("this")
     private Usage getUsage(Purpose purpose) {
-        return usages.computeIfAbsent(purpose, _ -> new Usage());
+        return usages.computeIfAbsent(
+                purpose, _ -> new Usage(GUARANTEED_PURPOSES.contains(purpose) ? capacityBytes / GUARANTEE_DIVISOR : 0));
     }
 
     @GuardedBy("this")
     private boolean canGrant(Usage usage, long byteCount) {
-        return usage.reservationCount == 0 || fitsLimits(usage, byteCount);
+        return usage.reservationCount == 0
+                || usage.byteCount + byteCount < usage.guaranteedBytes
+                || fitsLimits(usage, byteCount);
     }
 
     @GuardedBy("this")

@@ -59,6 +59,19 @@ class MemoryPoolTest {
     }
 
     @Test
+    void smallWorkRunsConcurrentlyBesideAResidualThatOverdrawsThePool() {
+        pool.reserve(Purpose.FRAGMENT, 10_000);
+
+        for (int index = 0; index < 3; index++) {
+            assertThat(pool.reserveAsync(Purpose.SCAN, 0)).isCompleted();
+            assertThat(pool.tryReserve(Purpose.MERGE, 50)).isPresent();
+            assertThat(pool.reserveAsync(pool.chooseFragmentPurpose(50), 50)).isCompleted();
+        }
+        assertThat(pool.tryReserve(Purpose.MERGE, 100)).isEmpty();
+        assertThat(pool.reserveAsync(pool.chooseFragmentPurpose(1000), 1000)).isNotDone();
+    }
+
+    @Test
     void everyPurposeGetsOneReservationFromAnExhaustedPool() {
         for (Purpose purpose : Purpose.values()) {
             assertThat(pool.tryReserve(purpose, 10_000)).isPresent();

@@ -17,14 +17,15 @@ record InputLoader(MemoryPool memory, WorkerPool workers) {
             Task<?> task,
             List<List<PartialResultData>> inputs,
             Function<List<List<byte[]>>, T> statement) {
-        long largeBytes = inputs.stream()
-                .flatMap(List::stream)
-                .filter(PartialResultData::isAnnouncement)
-                .mapToLong(PartialResultData::byteCount)
-                .sum();
-        try (MemoryPool.Reservation _ = largeBytes == 0
+        long requiredBytes = MEMORY_PER_INPUT_BYTE
+                * inputs.stream()
+                        .flatMap(List::stream)
+                        .filter(PartialResultData::isAnnouncement)
+                        .mapToLong(PartialResultData::byteCount)
+                        .sum();
+        try (MemoryPool.Reservation _ = requiredBytes == 0
                 ? null
-                : task.reserve(memory, MemoryPool.Purpose.FRAGMENT, MEMORY_PER_INPUT_BYTE * largeBytes)) {
+                : task.reserve(memory, memory.chooseFragmentPurpose(requiredBytes), requiredBytes)) {
             List<List<byte[]>> chunks = task.await(window.fetcher.loadChunks(inputs));
             return workers.callUnbounded(
                     chunks.stream().mapToLong(ChunkCodec::getRowCount).sum(), () -> {

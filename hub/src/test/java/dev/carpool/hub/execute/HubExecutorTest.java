@@ -210,6 +210,18 @@ class HubExecutorTest {
     }
 
     @Test
+    void smallQueryDoesNotWaitForAResidualThatOverdrawsThePool() {
+        MemoryPool memory = hubs.get("hub-1").memory;
+        long capacityBytes = memory.getCapacityBytes();
+        try (MemoryPool.Reservation _ = memory.reserve(MemoryPool.Purpose.MERGE, capacityBytes);
+                MemoryPool.Reservation _ = memory.reserve(MemoryPool.Purpose.FRAGMENT, capacityBytes)) {
+            openWindow(1, IntRanges.of(3));
+
+            assertThat(runForRows(SUM_SQL)).containsExactly(List.of("6"));
+        }
+    }
+
+    @Test
     void runsARepeatedQueryOnce() {
         openWindow(1, IntRanges.of(3));
         RunQuery query = createQuery(1, "SELECT random()::VARCHAR", null);
