@@ -1,6 +1,8 @@
 package dev.carpool.transport;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import java.lang.management.ManagementFactory;
 import java.util.Collections;
 import java.util.Comparator;
@@ -16,17 +18,22 @@ import java.util.concurrent.CompletableFuture;
  * authenticated, and an HTTP connection also between authorized requests.
  *
  * <p>At the limit, a new connection evicts the oldest evictable one of the port that has the most. So a flood on one port closes
- * no handshake on another. If no other connection is evictable, the new one is closed. It is thread-safe.
+ * no handshake on another. If no other connection is evictable, the new one is closed. Clients get only part of the limit, so that a
+ * further one can be told why it is refused, and other nodes can still connect. It is thread-safe.
  */
 public final class ConnectionLimit {
     /** About three times the heap that an idle TLS connection retains. */
     private static final long HEAP_BYTES_PER_CONNECTION = 32 << 10;
+
+    /** Authenticated clients leave this fraction of the connections to others. */
+    private static final int HEADROOM_DIVISOR = 8;
 
     public static final ConnectionLimit PROCESS = new ConnectionLimit(computeMaxConnectionCount());
 
     private final long maxConnectionCount;
     private final Map<Integer, SequencedSet<Connection>> evictableByPort = new HashMap<>();
     private long connectionCount;
+    private long clientCount;
 
     /** An accepted connection. Its server calls {@link #release} once the socket is closed. */
     public final class Connection {
@@ -34,14 +41,35 @@ public final class ConnectionLimit {
         private final Runnable closeSocket;
         private final CompletableFuture<Void> released = new CompletableFuture<>();
         private boolean isCounted = true;
+        private boolean isClient;
 
         private Connection(int port, Runnable closeSocket) {
             this.port = port;
             this.closeSocket = closeSocket;
         }
 
+        /** Makes an authenticated client's connection not evictable. Throws an error with {@code code} if there are too many. */
+        public void admitClient(ErrorCode code) {
+            synchronized (ConnectionLimit.this) {
+                long maxClientCount = maxConnectionCount - Math.ceilDiv(maxConnectionCount, HEADROOM_DIVISOR);
+                if (isCounted && !isClient) {
+                    if (clientCount >= maxClientCount) {
+                        throw new CarpoolException(
+                                code,
+                                "too many clients: the node's heap and its limit on open files allow %d"
+                                        .formatted(maxClientCount));
+                    }
+                    setEvictable(false);
+                    isClient = true;
+                    clientCount++;
+                }
+            }
+        }
+
         public void setEvictable(boolean isEvictable) {
             synchronized (ConnectionLimit.this) {
+                clientCount -= isClient ? 1 : 0;
+                isClient = false;
                 SequencedSet<Connection> evictable = evictableByPort.computeIfAbsent(port, _ -> new LinkedHashSet<>());
                 evictable.remove(this);
                 if (isEvictable && isCounted) {

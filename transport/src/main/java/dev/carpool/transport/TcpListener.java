@@ -56,9 +56,9 @@ public final class TcpListener implements AutoCloseable {
         return new TcpListener(bound.channel(), connections);
     }
 
-    /** See {@link ConnectionLimit}. {@code channel} is one that a listener has accepted. */
-    public static void setEvictable(Channel channel, boolean isEvictable) {
-        channel.attr(COUNTED_CONNECTION).get().setEvictable(isEvictable);
+    /** {@code channel} is one that a listener has accepted. */
+    public static ConnectionLimit.Connection getCountedConnection(Channel channel) {
+        return channel.attr(COUNTED_CONNECTION).get();
     }
 
     /** Closes a connection at once. A peer that does not read would delay the alert. */

@@ -214,7 +214,8 @@ public final class PostgresServer implements AutoCloseable {
                         ErrorCode.TOO_MANY_CONNECTIONS,
                         "too many clients: postgres.max_connections=" + maxConnectionCount);
             }
-            Optional.ofNullable(connections.get(socket)).ifPresent(connection -> connection.setEvictable(false));
+            Optional.ofNullable(connections.get(socket))
+                    .ifPresent(connection -> connection.admitClient(ErrorCode.TOO_MANY_CONNECTIONS));
             serveLogin(socket, stream, parameters, actor, login);
         } finally {
             sessionCount.decrementAndGet();

@@ -104,6 +104,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             if (head.decoderResult().isSuccess()) {
                 routeRequest(
                         head, exchange, ((InetSocketAddress) context.channel().remoteAddress()).getHostString());
+                if (exchange.isAuthorized) {
+                    admitClient(context, exchange);
+                }
                 updateIdleState(context);
                 if (HttpUtil.is100ContinueExpected(head)) {
                     if (exchange.refused) {
@@ -368,7 +371,19 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private void updateIdleState(ChannelHandlerContext context) {
         boolean isIdle = Stream.concat(Stream.ofNullable(receivingExchange), completeExchanges.stream())
                 .noneMatch(exchange -> exchange.isAuthorized);
-        TcpListener.setEvictable(context.channel(), isIdle);
+        if (isIdle) {
+            TcpListener.getCountedConnection(context.channel()).setEvictable(true);
+        }
+    }
+
+    private void admitClient(ChannelHandlerContext context, Exchange exchange) {
+        try {
+            TcpListener.getCountedConnection(context.channel()).admitClient(ErrorCode.INSUFFICIENT_RESOURCES);
+        } catch (CarpoolException e) {
+            exchange.isAuthorized = false;
+            exchange.keepAlive = false;
+            refuseRequest(exchange, HttpResponse.error(e));
+        }
     }
 
     private static HttpResponse runHandler(String target, Routes.Handler handler, HttpRequest request) {

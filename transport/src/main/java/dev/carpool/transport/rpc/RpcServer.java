@@ -21,7 +21,10 @@ public final class RpcServer implements AutoCloseable {
         return new RpcServer(TcpListener.bind(
                 options.getEventLoopRole(), host, port, ConnectionLimit.PROCESS, channel -> {
                     ConnectionInitializer initializer = new ConnectionInitializer(options, handlers, null);
-                    var _ = initializer.getEstablished().thenRun(() -> TcpListener.setEvictable(channel, false));
+                    var _ = initializer
+                            .getEstablished()
+                            .thenRun(() ->
+                                    TcpListener.getCountedConnection(channel).setEvictable(false));
                     // Handshake computation leaves the event loop, so a reconnection of all sites delays no ping.
                     initializer.initializeChannel(
                             channel, tls.get().newHandler(channel.alloc(), EventLoops.VIRTUAL_THREADS));

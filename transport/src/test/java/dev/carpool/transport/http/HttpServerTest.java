@@ -273,6 +273,21 @@ final class HttpServerTest {
     }
 
     @Test
+    void refusesAClientWithAnErrorBeforeTheLimitIsReached() throws IOException {
+        connectionLimit = new ConnectionLimit(3);
+        try (HttpServer server = startServer("127.0.0.1");
+                Socket first = beginRequest(server, "POST /write", "source-7", 999);
+                Socket second = beginRequest(server, "POST /write", "source-7", 999)) {
+            assertThat(exchange(server, "POST /write", "source-7", "{}")).contains(" 429 ", "too many clients");
+
+            for (Socket admitted : List.of(first, second)) {
+                admitted.getOutputStream().write(' ');
+                assertThat(readUntilClosed(admitted)).contains(" 200 ");
+            }
+        }
+    }
+
+    @Test
     void unreadResponsesTakeLittleDirectMemoryAndYieldToAnotherUser() throws IOException {
         byte[] body = new byte[LARGE_BODY_BYTES];
         new Random(1).nextBytes(body);
