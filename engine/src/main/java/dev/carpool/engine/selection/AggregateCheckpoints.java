@@ -165,7 +165,7 @@ public final class AggregateCheckpoints {
     /** Runs loads that no other thread has started until there is none, and returns how many have succeeded. */
     private long runLoads(List<Load> shared, Function<String, Inputs> getInputs) {
         long loadedCount = 0;
-        for (Optional<Load> next; (next = claimNextLoad(shared)).isPresent(); ) {
+        for (Optional<Load> next = claimNextLoad(shared); next.isPresent(); next = claimNextLoad(shared)) {
             try {
                 loadedCount += tryLoad(next.get().entry, getInputs) ? 1 : 0;
             } finally {

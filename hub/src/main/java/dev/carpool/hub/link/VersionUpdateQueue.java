@@ -48,7 +48,7 @@ final class VersionUpdateQueue {
     }
 
     private void runPasses() {
-        for (List<Long> versions; !(versions = listVersionsOrStop()).isEmpty(); ) {
+        for (List<Long> versions = listVersionsOrStop(); !versions.isEmpty(); versions = listVersionsOrStop()) {
             runUpdate(versions.getFirst());
             for (long version : versions.subList(1, versions.size())) {
                 if (!removeIfAbandoned(version)) {
