@@ -41,6 +41,7 @@ final class CodeMapCache {
 
     private final Database database;
     private final Catalog catalog;
+    private final long maxDictionaryBytes;
     private final Cache<Key, Entry> expressionMaps;
 
     /** They are many and quick to compute again, so they must not displace the dictionaries and DuckDB's results. */
@@ -62,7 +63,9 @@ final class CodeMapCache {
     /** {@code byteCount} is the estimate from when the entry was last weighed. */
     private record Entry(Object value, int byteCount) {}
 
-    CodeMapCache(Database database, Catalog catalog, ColumnAggregator.CacheFactory cacheFactory) {
+    CodeMapCache(
+            Database database, Catalog catalog, ColumnAggregator.CacheFactory cacheFactory, long maxDictionaryBytes) {
+        this.maxDictionaryBytes = maxDictionaryBytes;
         this.database = database;
         this.catalog = catalog;
         Caffeine<Object, Object> builder = Caffeine.newBuilder()
@@ -172,7 +175,7 @@ final class CodeMapCache {
         return getOrCreate(
                 new Key(ValueDictionary.class, inputs, List.of(), List.of(function), Version.NONE),
                 ValueDictionary.class,
-                () -> new ValueDictionary(function.type()));
+                () -> new ValueDictionary(function.type(), maxDictionaryBytes));
     }
 
     /** The factory runs outside the cache's locks, since it reads the cache. An entry is weighed again as it grows. */

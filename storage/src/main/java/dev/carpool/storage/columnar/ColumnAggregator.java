@@ -50,7 +50,7 @@ public final class ColumnAggregator {
      * @param maxAggregationBytes the size of the groups or of a dictionary above which an aggregation is left to SQL, which can spill
      */
     public ColumnAggregator(Database database, Catalog catalog, CacheFactory cacheFactory, long maxAggregationBytes) {
-        this.maps = new CodeMapCache(database, catalog, cacheFactory);
+        this.maps = new CodeMapCache(database, catalog, cacheFactory, maxAggregationBytes);
         this.maxAggregationBytes = maxAggregationBytes;
     }
 

@@ -25,6 +25,8 @@ public record ColumnForm(
             return stored;
         }
         if (dictionary != null && bucket == null) {
+            // One read of held or gathered rows converts a column of each of their blocks.
+            dictionary.verifyTextBytes();
             PackedColumn codes =
                     source == null ? findDenseCodes(stored, dictionary) : findRecoded(stored, source, dictionary);
             if (codes != null) {

@@ -33,6 +33,7 @@ public final class ValueDictionary {
     volatile boolean isEvicted;
 
     private final SqlType type;
+    private final long maxTextBytes;
 
     /** Guards numberIndex and codesByNumberIndex. A writer also holds the monitor, which guards the texts. */
     private final ReadWriteLock indexLock = new ReentrantReadWriteLock();
@@ -53,6 +54,12 @@ public final class ValueDictionary {
     private volatile int denseSize;
 
     public ValueDictionary(SqlType type) {
+        this(type, Long.MAX_VALUE);
+    }
+
+    /** Once its texts exceed maxTextBytes, {@link ColumnForm#convert} adds no further column to it. */
+    ValueDictionary(SqlType type, long maxTextBytes) {
+        this.maxTextBytes = maxTextBytes;
         this.type = type;
     }
 
@@ -69,6 +76,15 @@ public final class ValueDictionary {
     /** Returns the part of {@link #getByteCount} that text values occupy. */
     long getTextBytes() {
         return textBytes;
+    }
+
+    /** Throws {@link UnsupportedAggregationException} if the texts exceed their limit. */
+    void verifyTextBytes() {
+        if (textBytes > maxTextBytes) {
+            throw new UnsupportedAggregationException(
+                    "A dictionary exceeds the memory limit: textBytes=%d, maxTextBytes=%d"
+                            .formatted(textBytes, maxTextBytes));
+        }
     }
 
     /** Returns the code of each value, and adds the values that are new. */
