@@ -71,6 +71,7 @@ final class TestingScheduler implements ResultReader, AutoCloseable {
     volatile boolean isHolding;
     volatile Duration lastHeldTimeout = Duration.ZERO;
     volatile long stalenessMs;
+    volatile IntRanges laggingSites = IntRanges.of(7);
 
     private final Database database = Database.openInMemory();
     volatile IntRanges unavailableSites = IntRanges.EMPTY;
@@ -228,7 +229,7 @@ final class TestingScheduler implements ResultReader, AutoCloseable {
         return new QueryScheduler.QueryOutcome(
                 snapshotVersion,
                 stalenessMs,
-                IntRanges.of(7),
+                laggingSites,
                 excludedSites,
                 new ResultHandle(resultId, List.of(), rows.size(), pageCount, rows.hashCode()),
                 0);

@@ -55,6 +55,10 @@ final class ClusterQueries {
             "from|table|(to_)?reg.*|pg_(?!catalog$|backend_pid|is_in_recovery|typeof|client_encoding).*|has_.*|format_type");
     private static final int MAX_BATCH_BYTES = 32 << 10;
     private static final int MAX_DESCRIBED_STALL_COUNT = 5;
+    private static final long FIRST_RUN = Long.MAX_VALUE;
+
+    /** A query whose run gives no younger answer than this share of the last is always slow, so it is not repeated again. */
+    private static final double MAX_REPEATED_AGE_RATIO = 0.75;
 
     private final QueryService service;
     private final User user;
@@ -145,20 +149,31 @@ final class ClusterQueries {
     private Result runQuery(String sql, List<Argument> arguments, boolean isSaved) {
         Supplier<QueryDescription> description =
                 () -> service.describeQuery(getRequester(), sql, createContext(arguments));
-        Supplier<Result> query = () ->
-                runQuery(sql, arguments, snapshotPolicy.chooseExclusion(isSaved, description), description, false);
+        Supplier<Result> query = () -> runQuery(
+                sql,
+                arguments,
+                snapshotPolicy.chooseExclusion(isSaved, description),
+                description,
+                settings.getTimeoutMs(),
+                FIRST_RUN);
         return snapshotPolicy.getAsOfVersion() != 0
                 ? query.get()
                 : transaction.getRelations().callQuery(query);
     }
 
-    /** An answer that has become stale on its way to the session is computed again, unless isRepeated. */
+    /**
+     * An answer that has become stale on its way to the session is computed once more. So is one that the session would refuse
+     * for the query's own delay, while each run reduces the age and timeoutMs remains.
+     *
+     * @param previousAgeMs the age of the previous run's answer, or FIRST_RUN
+     */
     private Result runQuery(
             String sql,
             List<Argument> arguments,
             SiteExclusion exclusion,
             Supplier<QueryDescription> description,
-            boolean isRepeated) {
+            long timeoutMs,
+            long previousAgeMs) {
         long startNanos = System.nanoTime();
         long asOfVersion = snapshotPolicy.getAsOfVersion();
         long pinnedVersion = asOfVersion == 0 ? transaction.getPinnedVersion() : asOfVersion;
@@ -170,7 +185,7 @@ final class ClusterQueries {
                         sql,
                         createContext(arguments),
                         null,
-                        settings.getTimeoutMs(),
+                        timeoutMs,
                         Long.parseLong(settings.getValue("carpool.min_version")),
                         pinnedVersion,
                         asOfVersion != 0,
@@ -188,15 +203,22 @@ final class ClusterQueries {
             case Outcome.Cancelled _ -> throw createCancellation();
             case Outcome.Succeeded success
             when snapshotPolicy.hidesExcludedSites(success.answer(), exclusion, description) ->
-                runQuery(sql, arguments, snapshotPolicy.chooseNoExclusion(), description, isRepeated);
+                runQuery(sql, arguments, snapshotPolicy.chooseNoExclusion(), description, timeoutMs, previousAgeMs);
             case Outcome.Succeeded success -> {
                 long reportedMs = success.answer().stalenessMs();
                 long ageMs = snapshotPolicy.chooseAge(
                         reportedMs,
                         AnswerAge.computeMillis(
                                 success, System.nanoTime() - startNanos, transaction.findPinnedAgeMs()));
-                if (pinnedVersion == 0 && !isRepeated && ageMs != reportedMs) {
-                    yield runQuery(sql, arguments, exclusion, description, true);
+                if (pinnedVersion == 0 && previousAgeMs == FIRST_RUN && ageMs != reportedMs) {
+                    yield runQuery(sql, arguments, exclusion, description, timeoutMs, ageMs);
+                }
+                long remainingMs = timeoutMs - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+                if (pinnedVersion == 0
+                        && remainingMs > 0
+                        && ageMs <= MAX_REPEATED_AGE_RATIO * previousAgeMs
+                        && snapshotPolicy.refusesForDelay(success.answer(), ageMs, description)) {
+                    yield runQuery(sql, arguments, exclusion, description, remainingMs, ageMs);
                 }
                 Result result = createResult(
                         finished,

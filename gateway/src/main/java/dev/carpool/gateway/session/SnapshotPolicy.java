@@ -70,11 +70,22 @@ record SnapshotPolicy(SessionSettings settings, SessionTransaction transaction) 
                         .orElseThrow();
     }
 
+    private boolean refusesAge(long ageMs, Supplier<QueryDescription> description) {
+        return exceedsMaxStaleness(ageMs)
+                && settings.getValue("carpool.on_stale").equals("error")
+                && !description.get().selectsSnapshot();
+    }
+
+    /** Returns whether the session refuses a stale answer that no site has held back, so that another run can be fresh. */
+    boolean refusesForDelay(QueryOutcome answer, long ageMs, Supplier<QueryDescription> description) {
+        return ageMs > Outcome.Succeeded.MAX_FRESH_AGE_MS
+                && answer.laggingSites().isEmpty()
+                && refusesAge(ageMs, description);
+    }
+
     /** Throws SNAPSHOT_TOO_OLD with {@code message} unless the session accepts the answer's age. */
     void checkStaleness(long ageMs, String message, Supplier<QueryDescription> description) {
-        if (exceedsMaxStaleness(ageMs)
-                && settings.getValue("carpool.on_stale").equals("error")
-                && !description.get().selectsSnapshot()) {
+        if (refusesAge(ageMs, description)) {
             throw new CarpoolException(
                     ErrorCode.SNAPSHOT_TOO_OLD,
                     message
