@@ -63,7 +63,7 @@ final class AnswerWriter {
                         stalenessMs,
                         attempt.key.isPast()
                                 ? IntRanges.EMPTY
-                                : attempt.getLaggingSites(query)
+                                : findLaggingSites(query, attempt)
                                         .union(cluster.getClock()
                                                 .getSitesAhead()
                                                 .intersect(attempt.getSites())),
@@ -73,5 +73,11 @@ final class AnswerWriter {
                 completedAtMs,
                 membership.version(),
                 firstPage);
+    }
+
+    private IntRanges findLaggingSites(PendingQuery query, Attempt attempt) {
+        return RetryPolicy.selectLaggingSites(
+                attempt.getLaggingSites(query),
+                cluster.getOutages().getUnavailableSites().union(query.retries.getLaggingSites()));
     }
 }

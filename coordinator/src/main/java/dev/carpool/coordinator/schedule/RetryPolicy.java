@@ -54,6 +54,9 @@ final class RetryPolicy {
 
     private IntRanges laggingSites = IntRanges.EMPTY;
 
+    /** Those of laggingSites because of which fallbackVersion was chosen. */
+    private IntRanges fallbackSites = IntRanges.EMPTY;
+
     /** The sites of {@link #fallbackVersion} that the query would read, but that have been removed since. */
     private IntRanges removedSites = IntRanges.EMPTY;
 
@@ -107,7 +110,17 @@ final class RetryPolicy {
 
     /** Returns the sites because of which the query reads an older version. */
     IntRanges getLaggingSites() {
-        return fallbackVersion == 0 ? IntRanges.EMPTY : laggingSites;
+        return fallbackVersion == 0 ? IntRanges.EMPTY : fallbackSites;
+    }
+
+    /**
+     * Returns those of a hub's unreachableSites that have an outage, or all if none is known. A hub that has just started also
+     * reports the healthy sites that are still connecting to it.
+     */
+    static IntRanges selectLaggingSites(IntRanges unreachableSites, IntRanges sitesWithOutage) {
+        return unreachableSites.intersects(sitesWithOutage)
+                ? unreachableSites.intersect(sitesWithOutage)
+                : unreachableSites;
     }
 
     /** Returns the sites that the next attempt leaves out. */
@@ -247,6 +260,7 @@ final class RetryPolicy {
             }
         }
         fallbackVersion = readableVersion;
+        fallbackSites = selectLaggingSites(laggingSites, unavailableSites);
         return new Retry(Duration.ZERO);
     }
 

@@ -182,6 +182,9 @@ final class TestingHubs implements HubCaller {
     private final TestingEventLoop loop;
     private final Random random;
     private final Map<Integer, Long> closedVersions = new HashMap<>();
+    /** The sites that the reading hub reports as unreachable, although the heartbeats show their connections. */
+    IntRanges connectingSites = IntRanges.EMPTY;
+
     private final Set<Integer> offlineSites = new TreeSet<>();
     private long nextCallId;
 
@@ -874,7 +877,7 @@ final class TestingHubs implements HubCaller {
         return missing.stream()
                 .mapToObj(site -> closedVersions.getOrDefault(site, 0L))
                 .min(Comparator.naturalOrder())
-                .map(readableVersion -> Failure.ofUnavailableSites(missing, readableVersion));
+                .map(readableVersion -> Failure.ofUnavailableSites(missing.union(connectingSites), readableVersion));
     }
 
     private Confirmation confirmVersion(List<Integer> sites, long version, long receivedAtNanos) {
@@ -886,7 +889,8 @@ final class TestingHubs implements HubCaller {
         }
         IntRanges unreachable =
                 IntRanges.from(sites.stream().mapToInt(site -> site)).intersect(getOfflineSites());
-        return new Confirmation(completeAtNanos - receivedAtNanos, latestCommitVersion, unreachable);
+        return new Confirmation(
+                completeAtNanos - receivedAtNanos, latestCommitVersion, unreachable.union(connectingSites));
     }
 
     private IntRanges getOfflineSites() {

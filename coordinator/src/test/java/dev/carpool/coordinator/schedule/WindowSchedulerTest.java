@@ -486,6 +486,16 @@ class WindowSchedulerTest {
     }
 
     @Test
+    void namesOnlyTheOfflineSiteAsLaggingWhileAnotherConnectsToAHub() {
+        runQuery(0);
+        simulation.hubs.setSiteOffline(4, true);
+        simulation.runFor(Duration.ofSeconds(90));
+        simulation.hubs.connectingSites = IntRanges.of(2);
+
+        assertThat(runQuery(0).laggingSites()).isEqualTo(IntRanges.of(4));
+    }
+
+    @Test
     void answersWhileASiteIsOfflineAfterTheRemovalOfAnother() {
         long version = runQuery(0).snapshotVersion();
         simulation.hubs.setSiteOffline(4, true);
