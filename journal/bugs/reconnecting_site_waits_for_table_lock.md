@@ -6,10 +6,10 @@
 
 **Cause:** `pg_get_expr` locks its table. The fix of [locked_unrelated_table_stalls_site](locked_unrelated_table_stalls_site.md) reuses the expressions of the running session, and a new session has none.
 
-**Fix:** None; it stays open. The previous session's expressions could serve a reconnect, if a changed fingerprint made the site read them again. A restart would need them in the stored position, which has only their hash.
+**Fix:** The first read of the catalog has a lock timeout, after which the site [follows without that table](../suspended-tables.md). So it does when the lookup of a generated value is blocked.
 
-**What failed on the way:** Nothing was tried. An outdated expression in a repair or a new stream would give wrong values, which is worse than this stall.
+**What failed on the way:** Storing the expressions with the position was considered. The lookups would still have waited for the lock.
 
-**Cost:** None.
+**Cost:** That of a suspension.
 
-**Test:** `SourceLocksTest.reconnectsWhileATableWithAGeneratedColumnIsLocked` is expected to fail. It passes if the column is not generated.
+**Test:** `SourceLocksTest.reconnectsWhileATableWithAGeneratedColumnIsLocked` was expected to fail, and passes. `TableSuspensionTest.followsOtherTablesWhileTheLookupOfAGeneratedValueIsBlocked` fails without the fix.

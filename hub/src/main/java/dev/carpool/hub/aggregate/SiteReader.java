@@ -126,7 +126,11 @@ final class SiteReader implements SiteInputReader {
         Optional<Freshness> freshness = state.findFreshness(context.version(), isConnected);
         if (freshness.isPresent()
                 && state.findMissingDates(demand, dates, context.version()).isEmpty()) {
-            state.merges().checkReadable(site.store().siteId, context.version());
+            try {
+                state.checkReadable(catalog, site.store().siteId, demand, context.version());
+            } catch (CarpoolException e) {
+                return CompletableFuture.failedFuture(e);
+            }
             sharedAggregateReads.addSite(site.store().siteId);
             return CompletableFuture.completedFuture(new SiteInput(
                     readRows(site.store().siteId, state, demand, dates), Optional.empty(), freshness.get(), false));
@@ -149,6 +153,8 @@ final class SiteReader implements SiteInputReader {
         NavigableSet<Long> candidates = new TreeSet<>();
         for (SiteState state : states) {
             candidates.add(state.headVersion());
+            state.findSuspensionStart(catalog, demand, Math.min(state.headVersion(), context.version()))
+                    .ifPresent(candidates::add);
             candidates.addAll(state.aggregates().getVersions(definition));
         }
         return candidates.headSet(context.version(), false).reversed().stream()
@@ -158,7 +164,8 @@ final class SiteReader implements SiteInputReader {
     }
 
     private boolean isReadableOffline(SiteState state, ColumnDemand demand, IntRanges dates, long version) {
-        if (state.findFreshness(version, false).isEmpty()) {
+        if (state.findFreshness(version, false).isEmpty()
+                || state.findSuspensionStart(catalog, demand, version).isPresent()) {
             return false;
         }
         IntRanges missingDates = state.findMissingDates(demand, dates, version);
@@ -197,7 +204,7 @@ final class SiteReader implements SiteInputReader {
     private PendingRead startRead(
             RetainedSite site, SiteState state, ColumnDemand demand, IntRanges dates, int attempt) {
         int siteId = site.store().siteId;
-        state.merges().checkReadable(siteId, context.version());
+        state.checkReadable(catalog, siteId, demand, context.version());
         Optional<Freshness> freshness = state.findFreshness(context.version(), false);
         IntRanges missingDates = state.findMissingDates(demand, dates, context.version());
         if (freshness.isEmpty() || missingDates.isEmpty()) {

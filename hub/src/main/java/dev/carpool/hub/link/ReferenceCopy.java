@@ -7,6 +7,7 @@ import dev.carpool.core.MergeIntervals;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.config.SiteLink;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.EvaluationErrors;
 import dev.carpool.storage.replica.HistorySchema;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -156,6 +158,27 @@ final class ReferenceCopy {
                 .filter(Objects::nonNull)
                 .min(Comparator.naturalOrder())
                 .orElse(Long.MAX_VALUE);
+    }
+
+    /** Throws if site 0 followed its database without one of some tables at {@code version}. */
+    void checkFollowed(Set<String> tableNames, long version) {
+        MergeIntervals current = merges;
+        if (current.byTable().isEmpty()) {
+            return;
+        }
+        List<String> names = tableNames.stream()
+                .flatMap(name -> getCatalog().findTable(name).stream())
+                .map(TableSchema::declaredName)
+                .toList();
+        OptionalLong startVersion = names.stream()
+                .flatMap(name -> current.getTableMerges(name).findInterval(version).stream())
+                .filter(interval -> interval.endVersion() > toVersion)
+                .mapToLong(MergeIntervals.Interval::startVersion)
+                .min();
+        if (startVersion.isPresent()) {
+            throw new SitesUnavailableException(IntRanges.of(SiteLink.REFERENCE_SITE_ID), startVersion.getAsLong());
+        }
+        current.checkReadable(SiteLink.REFERENCE_SITE_ID, names::stream, version, Long.MAX_VALUE);
     }
 
     /** Atomically applies the part of a report that is after toVersion. The report must not start after toVersion. */

@@ -390,6 +390,7 @@ final class ReplicatedReferenceStore implements ReferenceStore {
         @Override
         public void checkReadable(Map<String, ? extends Collection<String>> columnsByTable) {
             source.getLayout().states().checkReadable(source.getCatalog(), REFERENCE_SITE_ID, columnsByTable, version);
+            source.checkFollowed(columnsByTable.keySet(), version);
         }
 
         @Override

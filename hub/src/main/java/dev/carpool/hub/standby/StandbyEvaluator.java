@@ -86,6 +86,9 @@ public record StandbyEvaluator(
                     .isEmpty()) {
                 return Reply.withoutRows(Status.REFUSED);
             }
+            if (state.findSuspensionStart(catalog, demand, version).isPresent()) {
+                return Reply.withoutRows(Status.REFUSED);
+            }
             state.merges().checkReadable(siteId, version);
             rows.add(state.readRows(catalog, siteId, demand, request.slice().dates(), version, clock.getNanos()));
         }

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
@@ -83,6 +84,24 @@ public record SiteState(
                 .filter(entry -> !isSiteReachable
                         || (entry.getKey() == version && !entry.getValue().isRestored()))
                 .map(entry -> entry.getValue().freshness());
+    }
+
+    /** Throws if the site has merged its transactions around a version, or has not followed a table of {@code demand} then. */
+    public void checkReadable(Catalog catalog, int siteId, ColumnDemand demand, long version) {
+        merges.checkReadable(siteId, () -> streamDeclaredNames(catalog, demand), version, headVersion);
+    }
+
+    /** Returns the version before the site stopped to follow the first of those tables that it lacks at {@code version}. */
+    public OptionalLong findSuspensionStart(Catalog catalog, ColumnDemand demand, long version) {
+        return streamDeclaredNames(catalog, demand)
+                .flatMap(name -> merges.getTableMerges(name).findInterval(version).stream())
+                .mapToLong(MergeIntervals.Interval::startVersion)
+                .min();
+    }
+
+    private static Stream<String> streamDeclaredNames(Catalog catalog, ColumnDemand demand) {
+        return demand.tables().stream()
+                .map(table -> catalog.getTable(table.table()).declaredName());
     }
 
     /** Returns the dates of a slice that the columns cannot supply at a version. */

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.MergeIntervals;
+import dev.carpool.core.MergedVersionException;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.ColumnStates;
 import dev.carpool.storage.Database;
@@ -16,6 +18,8 @@ import dev.carpool.transport.protocol.ReferenceLayout;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -27,6 +31,29 @@ class ReferenceCopyTest {
     private static final String REWRITES_SQL = """
             (SELECT v + removed AS "$version", 1 - 2 * removed AS "$weight", id::INTEGER AS supplier_id, md5(id || '-' || v) AS country
             FROM range(1, 11) a(v), range(1000) b(id), range(2) c(removed) WHERE v + removed <= 10)""";
+
+    @Test
+    void suspendedTableIsUnavailableUntilItsIntervalEnds() {
+        try (Database database = Database.openInMemory()) {
+            ReferenceCopy copy = new ReferenceCopy(database, new HistorySchema(database), CATALOG, LAYOUT, 1, 1);
+            copy.applyReport(createSuspensionReport(11), 10);
+            copy.checkFollowed(Set.of("suppliers"), 5);
+            copy.checkFollowed(Set.of("products"), 10);
+            assertThatThrownBy(() -> copy.checkFollowed(Set.of("suppliers"), 10))
+                    .isInstanceOf(SitesUnavailableException.class)
+                    .hasFieldOrPropertyWithValue("readableVersion", 5L);
+
+            copy.applyReport(createSuspensionReport(15), 20);
+            copy.checkFollowed(Set.of("suppliers"), 15);
+            assertThatThrownBy(() -> copy.checkFollowed(Set.of("suppliers"), 14))
+                    .isInstanceOf(MergedVersionException.class);
+        }
+    }
+
+    private static ChangeReport createSuspensionReport(long endVersion) {
+        MergeIntervals merges = new MergeIntervals(List.of(), Map.of("suppliers", MergeIntervals.of(5, endVersion)));
+        return new ChangeReport(6, 0, 0, LAYOUT, List.of(), merges);
+    }
 
     @Test
     void exportOmitsAHistoryThatExceedsTheLimitButTheFileKeepsIt(@TempDir Path directory) throws IOException {

@@ -6,8 +6,10 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.MergeIntervals;
 import dev.carpool.core.MergedVersionException;
 import dev.carpool.core.aggregate.Slice;
+import dev.carpool.hub.link.SitesUnavailableException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,6 +59,43 @@ class MergedVersionTest {
                 hub.verifyRead(SLICE, startVersion);
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tableIsReadOnlyBeforeAndAfterItsSuspension(boolean holdsColumns) {
+        StoreSettings settings = holdsColumns ? TestingHub.COLUMNS : TestingHub.AGGREGATES;
+        try (TestingHub hub = createHub(settings, "primary")) {
+            hub.verifyRead(SLICE, startVersion);
+            hub.gateway.merges = createTableMerges(mergedVersion + 1);
+
+            assertThatThrownBy(() -> hub.verifyRead(SLICE, mergedVersion))
+                    .isInstanceOf(SitesUnavailableException.class)
+                    .hasFieldOrPropertyWithValue("readableVersion", startVersion);
+            hub.verifyRead(SLICE, startVersion);
+
+            hub.gateway.merges = createTableMerges(endVersion);
+            hub.verifyRead(SLICE, endVersion);
+            hub.runMaintenance();
+        }
+        try (TestingHub restarted = createHub(settings, "primary")) {
+            restarted.gateway.connectedSites = IntRanges.EMPTY;
+            verifyRefusal(restarted);
+        }
+    }
+
+    @Test
+    void suspensionOfAnotherTableAffectsNoRead() {
+        try (TestingHub hub = createHub(TestingHub.COLUMNS, "primary")) {
+            hub.gateway.merges =
+                    new MergeIntervals(List.of(), Map.of("other", MergeIntervals.of(startVersion, endVersion)));
+
+            hub.verifyRead(SLICE, mergedVersion);
+        }
+    }
+
+    private MergeIntervals createTableMerges(long intervalEnd) {
+        return new MergeIntervals(List.of(), Map.of("sales", MergeIntervals.of(startVersion, intervalEnd)));
     }
 
     private TestingHub createHub(StoreSettings settings, String name) {

@@ -1,7 +1,6 @@
 package dev.carpool.site.postgres;
 
 import dev.carpool.core.CarpoolException;
-import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.ColumnStates;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.storage.version.VersionedStore;
@@ -9,8 +8,8 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -74,22 +73,24 @@ final class AddedTables {
         // The stream omits what a transaction wrote before the table was published, so the repair's snapshot must
         // contain it.
         SourceTable table = catalog.tables().getFirst();
-        Set<Long> oids = table.relation().leaves().keySet();
-        Set<String> writers = state.unpublishedWriters.get(schema.name());
+        TableBlock writers = state.unpublishedWriters.get(schema.name());
         if (writers == null) {
-            writers = TableWriters.findWriters(source, oids);
+            writers = TableBlock.findWriters(
+                    source,
+                    table.relation().leaves().keySet(),
+                    "the first read of %s waits for an open transaction that has written it"
+                            .formatted(table.getSqlName()));
             state.unpublishedWriters.put(schema.name(), writers);
         }
-        String reason =
-                "the first read of %s waits for an open transaction that has written it".formatted(table.getSqlName());
-        if (TableWriters.awaitWriters(source, oids, writers)) {
+        if (writers.awaitEnd(source)) {
             return Optional.empty();
         }
         if (columnStates.getState(schema.name(), ColumnStates.ROWS).firstVersion() != ColumnStates.NO_VERSION) {
-            // The site has served the table as absent. Leaving it out would make hubs discard all that they hold of the
-            // site.
-            throw new CarpoolException(ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE, reason);
+            // The site has served the table as absent. Refusing its queries would make hubs discard all that they hold
+            // of
+            // the site.
+            throw new BlockedTablesException(Map.of(schema.name(), writers));
         }
-        return Optional.of(reason);
+        return Optional.of(writers.reason());
     }
 }

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +54,7 @@ final class ChangeDecoder {
         setTupleColumns(relation);
     }
 
-    void setTupleColumns(PgOutput.Relation relation) {
+    private void setTupleColumns(PgOutput.Relation relation) {
         TableDecoder decoder = decoders.get(relation.oid());
         if (decoder != null) {
             decoder.setTupleColumns(relation.columnNames());
@@ -66,23 +67,29 @@ final class ChangeDecoder {
         describedRootOid = decoder != null && decoder.getTable().relation().isPartitioned() ? relation.oid() : 0;
     }
 
-    List<Change> decodeTruncate(PgOutput.Truncate truncate) {
+    /** Omits the tables whose oids do not satisfy {@code isSelected}. */
+    List<Change> decodeTruncate(PgOutput.Truncate truncate, LongPredicate isSelected) {
         leaf = null;
         return truncate.oids().stream()
+                .filter(isSelected::test)
                 .flatMap(oid -> Stream.ofNullable(decoders.get(oid)))
                 .map(TableDecoder::decodeTruncate)
                 .toList();
     }
 
-    /** Throws {@link CopyRequiredException} or {@link SessionRestartException} if the row contradicts the catalog. */
-    List<Change> decodeRow(PgOutput.Row row, int xid) throws SQLException, IOException, InterruptedException {
+    /**
+     * Throws {@link CopyRequiredException} or {@link SessionRestartException} if the row contradicts the catalog. It ignores
+     * the tables whose oids do not satisfy {@code isSelected}.
+     */
+    List<Change> decodeRow(PgOutput.Row row, int xid, LongPredicate isSelected)
+            throws SQLException, IOException, InterruptedException {
         PgOutput.Relation newLeaf = leaf;
         leaf = null;
         if (newLeaf != null) {
-            checkRoot(newLeaf.oid(), row.oid(), xid);
+            checkRoot(newLeaf.oid(), row.oid(), xid, isSelected);
         }
         TableDecoder decoder = decoders.get(row.oid());
-        if (decoder == null || isReadAgain(row.oid(), xid)) {
+        if (decoder == null || !isSelected.test(row.oid()) || isReadAgain(row.oid(), xid)) {
             return List.of();
         }
         SourceTable table = decoder.getTable();
@@ -114,9 +121,11 @@ final class ChangeDecoder {
     }
 
     /** While a followed table is a partition of another published table, its rows carry the oid of that one. */
-    private void checkRoot(long leafOid, long rootOid, int xid) {
+    private void checkRoot(long leafOid, long rootOid, int xid, LongPredicate isSelected) {
         SourceTable table = tablesByLeafOid.get(leafOid);
-        if (table == null || table.relation().oid() == rootOid) {
+        if (table == null
+                || table.relation().oid() == rootOid
+                || !isSelected.test(table.relation().oid())) {
             return;
         }
         boolean isCovered = repair.findCoveringRepair(table.relation().oid(), xid)

@@ -95,14 +95,20 @@ final class ColumnBackfill {
     }
 
     boolean hasWork() {
-        return !store.getColumnStates().getStates(Status.PENDING).isEmpty();
+        return !getPendingStates().isEmpty();
+    }
+
+    private List<ColumnStates.State> getPendingStates() {
+        return store.getColumnStates().getStates(Status.PENDING).stream()
+                .filter(state -> !sourceState.suspendedTables.containsKey(state.table()))
+                .toList();
     }
 
     /** Makes every pending table and column readable. It needs the session's stream to be running. */
     void run(Connection source, String publication) throws SQLException {
         // The first heartbeat follows the session's repair, which reads added tables and tables without a key.
         awaitVersion();
-        for (ColumnStates.State state : store.getColumnStates().getStates(Status.PENDING)) {
+        for (ColumnStates.State state : getPendingStates()) {
             if (state.column().equals(ColumnStates.ROWS)
                     || catalog.findTable(table -> table.schema().name().equals(state.table()))
                             .isEmpty()) {

@@ -10,6 +10,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
@@ -31,6 +32,9 @@ final class CommitGate {
     private final SourcePosition.Encoder positions;
     private final Deque<Entry> queue = new ArrayDeque<>();
     private final PartitionMerge merge;
+    /** The declared names of the tables that the session leaves out. */
+    private final Set<String> suspendedNames;
+
     private SourceCatalog catalog;
 
     /** The last commit that the store or the open merge has received. */
@@ -87,7 +91,9 @@ final class CommitGate {
             SourceCatalog catalog,
             SourcePosition start,
             SourcePosition.Encoder positions,
-            PartitionMerge merge) {
+            PartitionMerge merge,
+            Set<String> suspendedNames) {
+        this.suspendedNames = suspendedNames;
         this.store = store;
         this.heartbeats = heartbeats;
         this.source = source;
@@ -106,10 +112,10 @@ final class CommitGate {
 
     /**
      * Returns a position that the slot may confirm once the store is flushed, or 0. It precedes the last commit, which the next
-     * stream must repeat to prove its history.
+     * stream must repeat to prove its history. The slot keeps the changes of a suspended table.
      */
     long getConfirmableLsn() {
-        return previousAppliedLsn;
+        return suspendedNames.isEmpty() ? previousAppliedLsn : 0;
     }
 
     boolean isVisible(int xid) {
@@ -234,6 +240,10 @@ final class CommitGate {
     }
 
     private void markApplied() {
+        if (appliedLsn == 0) {
+            // A session's first commit has its repair, and the changes of the tables that were suspended.
+            store.getApplier().resumeTables(suspendedNames);
+        }
         if (lastCommit.endLsn() > appliedLsn) {
             previousAppliedLsn = appliedLsn;
         }

@@ -12,11 +12,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The queries that a running stream needs. They may queue behind the store's DDL, which may itself wait for a backfill's
- * lock. PostgreSQL cannot see that cycle, so each lock timeout is reported before the query is repeated.
+ * lock. PostgreSQL cannot see that cycle, so a lock timeout is reported before the query is repeated. The last one is thrown.
  */
 final class ControlConnection {
     private static final int POLL_INTERVAL_MS = 5;
     private static final int POLLS_PER_STALL_REPORT = 100;
+    private static final int MAX_LOCK_TIMEOUT_COUNT = 4;
     private static final String LSN_SQL = "(pg_current_wal_insert_lsn() - '0/0')::bigint";
 
     /** The timeout keeps a paused site from delaying the store's VACUUM. */
@@ -45,9 +46,12 @@ final class ControlConnection {
         T run() throws SQLException;
     }
 
-    ControlConnection(Connection connection, Listener listener) throws SQLException {
+    ControlConnection(Connection connection, Listener listener) {
         this.connection = connection;
         this.listener = listener;
+    }
+
+    static void setLockTimeout(Connection connection) throws SQLException {
         Database.execute(connection, "SET lock_timeout = " + Repair.LOCK_TIMEOUT_MS);
     }
 
@@ -139,11 +143,11 @@ final class ControlConnection {
     }
 
     private <T> T retryLockTimeouts(Query<T> firstQuery, Query<T> retryQuery) throws SQLException, IOException {
-        for (Query<T> query = firstQuery; ; query = retryQuery) {
+        for (int attemptCount = 1; ; attemptCount++) {
             try {
-                return query.run();
+                return (attemptCount == 1 ? firstQuery : retryQuery).run();
             } catch (SQLException e) {
-                if (!isLockTimeout(e)) {
+                if (!isLockTimeout(e) || attemptCount == MAX_LOCK_TIMEOUT_COUNT) {
                     throw e;
                 }
                 listener.handleLockTimeout();

@@ -279,7 +279,7 @@ final class GeneratedColumns {
         try {
             return source.selectRow(sql);
         } catch (SQLException e) {
-            if (source.isClosed()) {
+            if (source.isClosed() || ControlConnection.isLockTimeout(e)) {
                 throw e;
             }
             if (ErrorCode.INSUFFICIENT_PRIVILEGE.getSqlState().equals(e.getSQLState())) {

@@ -17,7 +17,6 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -67,7 +66,7 @@ final class InitialCopy implements TableLoader {
                     .replaceWithCopy(
                             this,
                             copyMicros,
-                            new SourcePosition.Encoder(timeline, catalog, Map.of(), Map.of())
+                            new SourcePosition.Encoder(timeline, catalog)
                                     .encodeCopy(slotInfo.getConsistentPoint().asLong(), copyMicros, catalog));
             source.setAutoCommit(true);
         } catch (SQLException | RuntimeException e) {

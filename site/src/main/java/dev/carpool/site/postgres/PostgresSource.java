@@ -136,6 +136,7 @@ public final class PostgresSource implements SiteSource {
                 "carpool.site.undeclared_absences",
                 source.absences,
                 current -> current.getUndeclaredNames().size());
+        Metrics.gauge("carpool.site.wal_unlimited", source, current -> current.hasUnlimitedWal() ? 1 : 0);
         source.thread.start();
         return source;
     }
@@ -175,7 +176,11 @@ public final class PostgresSource implements SiteSource {
     @Override
     public List<String> getWarnings() {
         List<String> warnings = new ArrayList<>(state.warnings);
+        warnings.addAll(state.identityWarnings);
         warnings.addAll(absences.getWarnings());
+        state.suspendedTables
+                .values()
+                .forEach(block -> warnings.add(block.reason() + ", so its queries wait or are stale"));
         describeColumns(ColumnStates.Status.MISSING, "the site cannot read %s yet, so queries that need it fail")
                 .ifPresent(warnings::add);
         describeColumns(
@@ -284,8 +289,12 @@ public final class PostgresSource implements SiteSource {
             heartbeats.awaitCommits(() -> false, DRAIN_TIMEOUT_SECONDS);
             stopFollowing();
             store.flush();
-            String position = SourcePosition.replaceMarker(
-                    store.getApplier().getSourcePosition().orElseThrow(), marker);
+            String storedPosition = store.getApplier().getSourcePosition().orElseThrow();
+            if (!SourcePosition.parse(storedPosition).suspendedLsns().isEmpty()) {
+                LOGGER.info("Stopping with the changes of a locked table in slot {}", address.getSlotName());
+                return;
+            }
+            String position = SourcePosition.replaceMarker(storedPosition, marker);
             store.getApplier().addReplicated(new ReplicatedCommit(0, 0, position), List.of());
             store.flush();
         } catch (CarpoolException | SQLException e) {
@@ -317,10 +326,13 @@ public final class PostgresSource implements SiteSource {
     void abort() {
         stopFollowing();
         store.close();
-        if (state.warnings.contains(SourceState.WAL_WARNING)
-                && store.getApplier().getSourcePosition().isPresent()) {
+        if (hasUnlimitedWal() && store.getApplier().getSourcePosition().isPresent()) {
             dropUnlimitedSlot();
         }
+    }
+
+    private boolean hasUnlimitedWal() {
+        return state.warnings.contains(SourceState.WAL_WARNING);
     }
 
     private void stopFollowing() {
@@ -472,6 +484,7 @@ public final class PostgresSource implements SiteSource {
         return error instanceof SQLException
                 || error instanceof IOException
                 || error instanceof CarpoolException
-                || error instanceof CopyRequiredException;
+                || error instanceof CopyRequiredException
+                || error instanceof BlockedTablesException;
     }
 }

@@ -26,7 +26,7 @@ record Publication(String name) {
                 actions.add("SET (publish_generated_columns = stored)");
             }
         }
-        if (actions.isEmpty() || !readComments(connection).equals(List.of(COMMENT))) {
+        if (actions.isEmpty() || !isOwn(connection)) {
             return false;
         }
         for (String action : actions) {
@@ -35,12 +35,20 @@ record Publication(String name) {
         return true;
     }
 
-    /** Creates the publication, or extends it. */
+    boolean isOwn(Connection connection) throws SQLException {
+        return readComments(connection).equals(List.of(COMMENT));
+    }
+
+    /** Creates the publication, or extends it, in the caller's transaction. */
     void addTables(Connection connection, String tablesSql) throws SQLException {
         List<String> comments = readComments(connection);
         if (!comments.stream().allMatch(COMMENT::equals)) {
             throw createIncompleteError(tablesSql);
         }
+        // Autovacuum yields its lock only to a statement that has waited for deadlock_timeout.
+        Database.execute(connection, """
+                SELECT set_config('lock_timeout', (2 * setting::bigint)::text, true) FROM pg_settings
+                WHERE name = 'deadlock_timeout' AND current_setting('lock_timeout') <> '0'""");
         String optionSql = connection.getMetaData().getDatabaseMajorVersion() >= GENERATED_COLUMNS_MAJOR_VERSION
                 ? ", publish_generated_columns = stored"
                 : "";

@@ -1,7 +1,5 @@
 package dev.carpool.site.postgres;
 
-import dev.carpool.core.CarpoolException;
-import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.site.postgres.RepairPlanner.TableRepair;
 import dev.carpool.storage.Database;
@@ -14,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * Replaces parts of tables without a new incarnation. One commit of the store applies, in this order: the stream's
@@ -50,7 +47,9 @@ record Repair(TransactionSnapshot snapshot, long snapshotMicros, List<TableRepai
         List<SourceTable> changedTables = catalog.tables().stream()
                 .filter(table -> scopes.containsKey(table.schema().name())
                         || backfill.needsCompleteRepair(table)
-                        || !table.getFingerprint().equals(position.tables().get(SourcePosition.getKey(table.schema()))))
+                        || !table.getFingerprint()
+                                .hasSameRows(
+                                        table.schema(), position.tables().get(SourcePosition.getKey(table.schema()))))
                 .toList();
         if (changedTables.isEmpty()) {
             return new Repair(catalog.snapshot(), catalog.readMicros(), List.of());
@@ -58,11 +57,12 @@ record Repair(TransactionSnapshot snapshot, long snapshotMicros, List<TableRepai
         for (SourceTable table : changedTables) {
             // The stream does not tell the rows of a detaching partition from others, so the snapshot must contain
             // them.
-            List<Long> oids = table.relation().detachingOids();
-            if (!TableWriters.awaitWriters(source, oids, TableWriters.findWriters(source, oids))) {
-                throw new CarpoolException(
-                        ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                        "DETACH PARTITION of %s waits for an open transaction".formatted(table.getSqlName()));
+            TableBlock writers = TableBlock.findWriters(
+                    source,
+                    table.relation().detachingOids(),
+                    "DETACH PARTITION of %s waits for an open transaction".formatted(table.getSqlName()));
+            if (!writers.awaitEnd(source)) {
+                throw new BlockedTablesException(Map.of(table.schema().name(), writers));
             }
         }
         source.setAutoCommit(false);
@@ -72,7 +72,7 @@ record Repair(TransactionSnapshot snapshot, long snapshotMicros, List<TableRepai
         for (SourceTable table : changedTables) {
             lockAvailableRelations(source, table);
         }
-        SourceCatalog locked = catalog.readUnchanged(source, publication);
+        SourceCatalog locked = catalog.readWithoutLocks(source, publication).requireSameAs(catalog);
         RepairPlanner planner = new RepairPlanner(source, position, locked.snapshot(), backfill);
         List<TableRepair> repairs = new ArrayList<>();
         for (SourceTable table : changedTables) {
@@ -123,21 +123,6 @@ record Repair(TransactionSnapshot snapshot, long snapshotMicros, List<TableRepai
             }
         }
         source.setAutoCommit(true);
-    }
-
-    /** Describes a lock timeout of {@link #begin} or {@link #readRows}. {@code connection} must not be the repair's. */
-    static CarpoolException createLockError(Connection connection, SourceCatalog catalog) throws SQLException {
-        Long[] oids = catalog.tables().stream()
-                .flatMap(table ->
-                        Stream.concat(Stream.of(table.relation().oid()), table.relation().leaves().keySet().stream()))
-                .toArray(Long[]::new);
-        List<String> locks = Database.query(connection, """
-                SELECT format('%s by pid %s', relation::regclass, pid) FROM pg_locks JOIN pg_database d ON d.oid = database
-                WHERE datname = current_database() AND relation::bigint = ANY (?::bigint[]) AND mode = 'AccessExclusiveLock'
-                ORDER BY 1 LIMIT 5""", row -> row.getString(1), (Object) oids);
-        return new CarpoolException(
-                ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                "a repair after DDL waits for an exclusive lock on a table that it must read; locked: " + locks);
     }
 
     void readRows(TableReader reader, TransactionBuffer buffer) throws SQLException {

@@ -17,9 +17,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +39,9 @@ final class ReplicationSession {
     private final SourceAddress address;
     private final ReplicationSlot slot;
     private final StoreOptions options;
+    /** The tables that are not suspended. */
+    private List<TableSchema> candidateSchemas;
+
     private List<TableSchema> schemas;
     private final VersionedStore store;
     private final Database database;
@@ -63,7 +68,8 @@ final class ReplicationSession {
         this.address = address;
         this.slot = new ReplicationSlot(address.getSlotName());
         this.options = options;
-        this.schemas = options.getTables();
+        this.candidateSchemas = options.getTables();
+        this.schemas = candidateSchemas;
         this.store = store;
         this.state = state;
         this.absences = absences;
@@ -73,6 +79,29 @@ final class ReplicationSession {
 
     /** Returns only by throwing. */
     void run() throws Exception {
+        try {
+            followSource();
+        } catch (BlockedTablesException e) {
+            String reason = String.valueOf(e.getMessage());
+            abortStalledSession(reason);
+            if (!canSuspendTables()) {
+                throw e;
+            }
+            LOGGER.warn("Following {} without a table: {}", address, reason);
+            state.suspendedTables.putAll(e.getBlocks());
+            throw new SessionRestartException(reason);
+        }
+    }
+
+    /** A copy needs every table, and the position of an earlier release may need a repair of any. */
+    private boolean canSuspendTables() {
+        return store.getHealth().findUnavailableReason().isEmpty()
+                && SourcePosition.parse(store.getApplier().getSourcePosition().orElseThrow())
+                                .formatVersion()
+                        == SourcePosition.FORMAT_VERSION;
+    }
+
+    private void followSource() throws Exception {
         try {
             Connection control = register(address.connect());
             BackendMonitor.requireSinglePrimary(address);
@@ -92,10 +121,14 @@ final class ReplicationSession {
                         position.map(json -> SourcePosition.getLsn(json, systemId))
                                 .orElse(0L));
             }
+            updateSuspendedTables(control, isFenced);
+            if (!isFenced) {
+                ControlConnection.setLockTimeout(control);
+            }
             if (!isFenced && SourcePosition.parse(position.orElseThrow()).hasUncheckedZones()) {
                 revokeLocalTimes(control);
             }
-            AddedTables addedTables = new AddedTables(options.getTables(), slot.name(), store, state);
+            AddedTables addedTables = new AddedTables(candidateSchemas, slot.name(), store, state);
             state.additionError = null;
             AddedTables.Selection selection = addedTables.selectTables(control);
             SourceCatalog catalog = selection.catalog();
@@ -114,6 +147,7 @@ final class ReplicationSession {
                 timeline = timeline.writeMarker(control);
                 new InitialCopy(control, catalog, store, options, this::reportProgress)
                         .run(replication, heartbeat, slot, timeline);
+                ControlConnection.setLockTimeout(control);
             }
             SourceZone zone = SourceZone.read(control, catalog.tables());
             updateTableStatuses(catalog, zone);
@@ -133,11 +167,44 @@ final class ReplicationSession {
             throw e;
         } catch (SQLException | IOException e) {
             if (e instanceof SQLException sqlError && ControlConnection.isLockTimeout(sqlError)) {
+                throwIfLocked();
                 abortStalledSession("a lock timeout");
             }
             throw Objects.requireNonNullElse(heartbeatError, e);
         } finally {
             abort();
+        }
+    }
+
+    /** Resumes the tables whose blocking transactions have ended. */
+    private void updateSuspendedTables(Connection control, boolean isFenced) throws SQLException {
+        for (Map.Entry<String, TableBlock> entry :
+                Map.copyOf(state.suspendedTables).entrySet()) {
+            if (isFenced || entry.getValue().hasEnded(control)) {
+                state.suspendedTables.remove(entry.getKey());
+            }
+        }
+        candidateSchemas = options.getTables().stream()
+                .filter(table -> !state.suspendedTables.containsKey(table.name()))
+                .toList();
+    }
+
+    private List<TableSchema> getSuspendedSchemas() {
+        return options.getTables().stream()
+                .filter(table -> !candidateSchemas.contains(table))
+                .toList();
+    }
+
+    /** Finds the cause of a lock timeout. */
+    private void throwIfLocked() throws SQLException {
+        abort();
+        try (Connection connection = address.connect()) {
+            ControlConnection.setLockTimeout(connection);
+            Map<String, TableBlock> blocks = TableBlock.findLockedTables(
+                    connection, SourceCatalog.readWithoutExpressions(connection, candidateSchemas, slot.name()));
+            if (!blocks.isEmpty()) {
+                throw new BlockedTablesException(blocks);
+            }
         }
     }
 
@@ -205,7 +272,7 @@ final class ReplicationSession {
 
     /** Makes the queries of the tables that the session does not follow fail. It runs before any version can be closed. */
     private void updateTableStatuses(SourceCatalog catalog, SourceZone zone) {
-        for (TableSchema table : options.getTables()) {
+        for (TableSchema table : candidateSchemas) {
             if (!schemas.contains(table)
                     || catalog.isUnlogged(table)
                     || !(catalog.hasTable(table) || absences.isAllowed(table.declaredName()))) {
@@ -274,10 +341,10 @@ final class ReplicationSession {
 
     /** Ends the session if one of the left-out tables can be read now. */
     private void checkLeftOutTables(Connection connection) throws SQLException, InterruptedException {
-        AddedTables addedTables = new AddedTables(options.getTables(), slot.name(), store, state);
-        SourceCatalog complete = SourceCatalog.read(connection, options.getTables(), slot.name());
+        AddedTables addedTables = new AddedTables(candidateSchemas, slot.name(), store, state);
+        SourceCatalog complete = SourceCatalog.read(connection, candidateSchemas, slot.name());
         List<String> errors = new ArrayList<>();
-        for (TableSchema table : options.getTables()) {
+        for (TableSchema table : candidateSchemas) {
             if (!schemas.contains(table)) {
                 Optional<String> error =
                         complete.hasTable(table) ? addedTables.findDefect(connection, table) : Optional.empty();
@@ -306,27 +373,21 @@ final class ReplicationSession {
         store.flush();
         SourcePosition position =
                 SourcePosition.parse(store.getApplier().getSourcePosition().orElseThrow());
-        long confirmedLsn = slot.requireContinuation(source.control, position.lsn());
+        long confirmedLsn = slot.requireContinuation(source.control, position);
         if (confirmedLsn == position.lsn()) {
             position.checkConfirmedSlot(source.control, slot.name());
         }
+        Set<String> suspendedNames =
+                getSuspendedSchemas().stream().map(TableSchema::declaredName).collect(Collectors.toSet());
+        store.getApplier().suspendTables(suspendedNames);
         ColumnBackfill backfill =
                 new ColumnBackfill(store, state, absences, catalog, options.siteId(), () -> aborted.getCount() == 0);
         backfill.updateStatuses(zone);
         PartitionProbe partitions = new PartitionProbe(source.heartbeat, catalog);
-        Repair repair;
-        StreamStart start;
-        try {
-            repair = Repair.begin(source.control, position, catalog, state.tablesToRepair, backfill, slot.name());
-            // The repair holds its locks, so frequent truncations cannot starve it.
-            start = StreamStart.write(source.heartbeat, heartbeats, partitions, catalog, slot.name());
-            repair.readRows(new TableReader(source.control, options.siteId(), this::reportProgress), buffer);
-        } catch (SQLException e) {
-            if (ControlConnection.isLockTimeout(e)) {
-                throw Repair.createLockError(source.heartbeat, catalog);
-            }
-            throw e;
-        }
+        Repair repair = Repair.begin(source.control, position, catalog, state.tablesToRepair, backfill, slot.name());
+        // The repair holds its locks, so frequent truncations cannot starve it.
+        StreamStart start = StreamStart.write(source.heartbeat, heartbeats, partitions, catalog, slot.name());
+        repair.readRows(new TableReader(source.control, options.siteId(), this::reportProgress), buffer);
         SourceCatalog verified = start.catalog();
         repair.end(source.control, source.heartbeat, verified, slot.name());
         Optional<PartitionProbe.Invalidation> probeStart = start.firstInvalidation();
@@ -334,7 +395,8 @@ final class ReplicationSession {
         state.copyError = null;
         state.copyConnectionLossCount = 0;
         EnumLabelLsns labels = new EnumLabelLsns(position, catalog);
-        boolean isRepairing = !repair.tables().isEmpty();
+        Map<Long, Long> resumedLsns = position.getResumedLsns(verified);
+        boolean isRepairing = !repair.tables().isEmpty() || !resumedLsns.isEmpty();
         RecentCommits commits = !isRepairing
                         && probeStart.isEmpty()
                         && labels.getNewXids().isEmpty()
@@ -367,8 +429,9 @@ final class ReplicationSession {
                 createGateSource(control, verified, partitions, stalls),
                 verified,
                 position,
-                new SourcePosition.Encoder(source.timeline, verified, labelLsns, position.getLostColumns(verified)),
-                partitionMerge);
+                new SourcePosition.Encoder(source.timeline, verified, labelLsns, position, getSuspendedSchemas()),
+                partitionMerge,
+                suspendedNames);
         TransactionAssembler assembler = new TransactionAssembler(
                 new ChangeDecoder(
                         verified,
@@ -401,7 +464,7 @@ final class ReplicationSession {
         try {
 
             if (confirmedLsn < position.lsn()) {
-                reader.skipThrough(position);
+                reader.skipThrough(position, resumedLsns);
             }
             reader.readMessages(verified.isStandbyCandidate(), () -> backfillConnection != null);
         } catch (SessionRestartException e) {
@@ -506,12 +569,20 @@ final class ReplicationSession {
     }
 
     private void writeHeartbeats(Connection connection, SourceCatalog catalog, SourceZone zone) {
+        PartitionIdentities identities = new PartitionIdentities(catalog, new Publication(slot.name()), state);
         try {
             while (aborted.getCount() > 0) {
+                identities.setIdentities(connection);
                 long dueNanos = heartbeats.awaitDueTime();
                 // A reload of the configuration files can change the zone, and leaves no trace in the catalog.
                 if (!SourceZone.read(connection, catalog.tables()).equals(zone)) {
                     throw new SessionRestartException("PostgreSQL's time zone changed");
+                }
+                for (TableBlock block : state.suspendedTables.values()) {
+                    if (block.hasEnded(connection)) {
+                        throw new SessionRestartException("A suspended table can be read now");
+                    }
+                    checkWalLimit(connection, block.reason());
                 }
                 heartbeats.writeHeartbeat(connection, dueNanos);
                 if (absences.hasPassedDeadline()) {

@@ -34,21 +34,21 @@ record ReplicationSlot(String name) {
                 .make();
     }
 
-    /** Returns the slot's position, after checking that its stream can continue the store's history from {@code storedLsn}. */
-    long requireContinuation(Connection connection, long storedLsn) throws SQLException {
+    /** Returns the slot's position, after checking that its stream can continue the store's history from {@code position}. */
+    long requireContinuation(Connection connection, SourcePosition position) throws SQLException {
         long confirmedLsn = findConfirmedLsn(connection)
                 .orElseThrow(() ->
                         new CopyRequiredException("Replication slot %s is missing or has lost WAL.".formatted(name)));
-        if (confirmedLsn > storedLsn) {
+        if (confirmedLsn > position.getOldestLsn()) {
             throw new CopyRequiredException("Replication slot %s is at %s, ahead of the site's position %s."
                     .formatted(
                             name,
                             LogSequenceNumber.valueOf(confirmedLsn).asString(),
-                            LogSequenceNumber.valueOf(storedLsn).asString()));
+                            LogSequenceNumber.valueOf(position.getOldestLsn()).asString()));
         }
         if (Database.query(connection, "SELECT (pg_current_wal_flush_lsn() - '0/0')::bigint", row -> row.getLong(1))
                         .getFirst()
-                < storedLsn) {
+                < position.lsn()) {
             throw new CopyRequiredException(
                     "PostgreSQL's WAL ends before the site's position; it may have been restored from a backup.");
         }

@@ -87,6 +87,19 @@ record SourceCatalog(
         return read(connection, schemas, publication, knownColumnsByTable);
     }
 
+    /** Reads the catalog without any table's lock. It lacks the expressions of generated columns, and so their fingerprints. */
+    static SourceCatalog readWithoutExpressions(Connection connection, List<TableSchema> schemas, String publication)
+            throws SQLException {
+        KnownColumn placeholder = new KnownColumn(new SourceTable.Generation("NULL", Map.of()), false);
+        Map<String, Map<String, KnownColumn>> knownColumnsByTable = new HashMap<>();
+        for (TableSchema schema : schemas) {
+            knownColumnsByTable.put(
+                    schema.name(),
+                    schema.columns().stream().collect(Collectors.toMap(ColumnSchema::declaredName, _ -> placeholder)));
+        }
+        return read(connection, schemas, publication, knownColumnsByTable);
+    }
+
     private static SourceCatalog read(
             Connection connection,
             List<TableSchema> schemas,

@@ -15,6 +15,8 @@ import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -32,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * @param tables by {@link #getKey}
  * @param labelLsns for each enum label that may have an earlier label's name, the LSN from which the name means it
  * @param lostColumns the last fingerprints of the declared columns that the source no longer has, by table key and name
+ * @param suspendedLsns by key, the positions of the tables that are behind {@code lsn}. The other components then keep what
+ *     they said of those tables, and the slot keeps their changes.
  */
 @JsonIgnoreProperties("partition_change_count")
 record SourcePosition(
@@ -44,7 +48,8 @@ record SourcePosition(
         long durableXid,
         Map<String, TableFingerprint> tables,
         @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Long> labelLsns,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, TableFingerprint.Column> lostColumns) {
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, TableFingerprint.Column> lostColumns,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Long> suspendedLsns) {
     static final int FORMAT_VERSION = 4;
 
     /** Writes positions. It encodes the fingerprints once, since every commit has a position. */
@@ -53,17 +58,48 @@ record SourcePosition(
         private final RawValue tables;
         private final RawValue labelLsns;
         private final RawValue lostColumns;
+        private final RawValue suspendedLsns;
+        /** The position whose transaction ids still apply, since they describe a suspended table's fingerprint. */
+        private final @Nullable SourcePosition suspensionStart;
 
+        /** For a copy. */
+        Encoder(SourceTimeline timeline, SourceCatalog catalog) {
+            this.timeline = toRawValue(timeline);
+            tables = toRawValue(catalog.getFingerprints());
+            labelLsns = lostColumns = suspendedLsns = toRawValue(Map.of());
+            suspensionStart = null;
+        }
+
+        /** For a stream from {@code start} on. */
         Encoder(
                 SourceTimeline timeline,
                 SourceCatalog catalog,
-                Map<String, Long> labelLsns,
-                Map<String, TableFingerprint.Column> lostColumns) {
-            this.timeline = new RawValue(Json.toText(timeline));
-            this.lostColumns = new RawValue(Json.toText(lostColumns));
-            this.labelLsns = new RawValue(Json.toText(labelLsns));
-            tables = new RawValue(
-                    Json.MAPPER.valueToTree(catalog.getFingerprints()).toString());
+                Map<String, Long> newLabelLsns,
+                SourcePosition start,
+                List<TableSchema> suspendedTables) {
+            Map<String, TableFingerprint> fingerprints = new TreeMap<>(catalog.getFingerprints());
+            Map<String, TableFingerprint.Column> columns = start.getLostColumns(catalog);
+            Map<String, Long> labels = new TreeMap<>(newLabelLsns);
+            Map<String, Long> lsns = new TreeMap<>();
+            for (TableSchema table : suspendedTables) {
+                String key = getKey(table);
+                lsns.put(key, start.suspendedLsns.getOrDefault(key, start.lsn));
+                fingerprints.compute(key, (_, _) -> start.tables.get(key));
+                table.columns()
+                        .forEach(column ->
+                                columns.compute(getKey(table, column), (name, _) -> start.lostColumns.get(name)));
+                start.labelLsns.forEach(labels::putIfAbsent);
+            }
+            this.timeline = toRawValue(timeline);
+            tables = toRawValue(fingerprints);
+            labelLsns = toRawValue(labels);
+            lostColumns = toRawValue(columns);
+            suspendedLsns = toRawValue(lsns);
+            suspensionStart = suspendedTables.isEmpty() ? null : start;
+        }
+
+        private static RawValue toRawValue(Object value) {
+            return new RawValue(Json.toText(value));
         }
 
         /** Returns the position at which a new slot starts. */
@@ -83,12 +119,15 @@ record SourcePosition(
                     .put("lsn", lsn)
                     .put("commit_micros", commitMicros)
                     .put("is_unconfirmed", isUnconfirmed)
-                    .put("xmin", latestCatalog.snapshot().xmin())
-                    .put("durable_xid", durableXid)
+                    .put(
+                            "xmin",
+                            suspensionStart == null ? latestCatalog.snapshot().xmin() : suspensionStart.xmin)
+                    .put("durable_xid", suspensionStart == null ? durableXid : suspensionStart.durableXid)
                     .putRawValue("timeline", timeline)
                     .putRawValue("tables", tables)
                     .putRawValue("label_lsns", labelLsns)
                     .putRawValue("lost_columns", lostColumns)
+                    .putRawValue("suspended_lsns", suspendedLsns)
                     .toString();
         }
     }
@@ -110,6 +149,20 @@ record SourcePosition(
         };
     }
 
+    /** Returns the LSN from which the slot must stream. */
+    long getOldestLsn() {
+        return suspendedLsns.values().stream().reduce(lsn, Math::min);
+    }
+
+    /** Returns the positions of the suspended tables that {@code catalog} has, by oid. */
+    Map<Long, Long> getResumedLsns(SourceCatalog catalog) {
+        Map<Long, Long> lsns = new HashMap<>();
+        catalog.tables()
+                .forEach(table ->
+                        lsns.compute(table.relation().oid(), (_, _) -> suspendedLsns.get(getKey(table.schema()))));
+        return lsns;
+    }
+
     /** Throws unless a slot at exactly this position continues the site's rows. Its stream repeats no commit to prove that. */
     void checkConfirmedSlot(Connection connection, String slotName) throws SQLException {
         if (isUnconfirmed) {
@@ -129,7 +182,7 @@ record SourcePosition(
     }
 
     /** Returns the {@link #lostColumns} of a later position that has {@code catalog}. */
-    Map<String, TableFingerprint.Column> getLostColumns(SourceCatalog catalog) {
+    private Map<String, TableFingerprint.Column> getLostColumns(SourceCatalog catalog) {
         Map<String, TableFingerprint.Column> columns = new TreeMap<>();
         for (SourceTable table : catalog.tables()) {
             for (ColumnSchema column : table.getMissingColumns()) {

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,7 +25,10 @@ final class SourceState {
     int copyConnectionLossCount;
 
     /** By an added table's name, the open transactions that may have written it before it was published. */
-    final Map<String, Set<String>> unpublishedWriters = new ConcurrentHashMap<>();
+    final Map<String, TableBlock> unpublishedWriters = new ConcurrentHashMap<>();
+
+    /** By name, the tables that sessions leave out. A later session takes their changes from the slot, which retains them. */
+    final Map<String, TableBlock> suspendedTables = new ConcurrentHashMap<>();
 
     /** By table and column name, the last commit before the source got a column whose default the site had served. */
     final Map<List<String>, Long> lastDefaultedVersions = new ConcurrentHashMap<>();
@@ -38,6 +40,7 @@ final class SourceState {
 
     volatile List<String> absentTables = List.of();
     volatile List<String> warnings = List.of();
+    volatile List<String> identityWarnings = List.of();
 
     void setCatalog(SourceCatalog catalog, List<TableSchema> schemas) {
         absentTables = schemas.stream()

@@ -3,6 +3,7 @@ package dev.carpool.site.postgres;
 import dev.carpool.storage.version.VersionedStore;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.postgresql.replication.LogSequenceNumber;
@@ -29,8 +30,9 @@ final class StreamReader {
         this.gate = gate;
     }
 
-    /** Skips the transactions that the store has already. */
-    void skipThrough(SourcePosition position) throws SQLException, IOException {
+    /** Skips the transactions that the store has already, apart from their changes of the tables of {@code resumedLsns}. */
+    void skipThrough(SourcePosition position, Map<Long, Long> resumedLsns)
+            throws SQLException, IOException, InterruptedException {
         while (true) {
             PgOutput message = readRepeatedMessage();
             if (message instanceof PgOutput.Commit commit && commit.endLsn() >= position.lsn()) {
@@ -42,7 +44,7 @@ final class StreamReader {
                 }
                 return;
             }
-            assembler.skipMessage(message);
+            assembler.addRepeatedMessage(message, resumedLsns);
         }
     }
 

@@ -6,6 +6,7 @@ import dev.carpool.core.catalog.TableSchema;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reveals the DDL that changes a table's rows without replicating them. It is stored in the {@link SourcePosition}.
@@ -46,6 +47,16 @@ record TableFingerprint(
     /** Returns the transaction that added or renamed a label, given its key in {@link Column#enumLabels}. */
     static long getLabelXid(String labelKey) {
         return Long.parseLong(labelKey.substring(labelKey.indexOf('/') + 1));
+    }
+
+    /** Returns whether the catalog alone shows that no DDL since {@code earlier} has changed a row. */
+    boolean hasSameRows(TableSchema schema, @Nullable TableFingerprint earlier) {
+        return earlier != null
+                && identity.equals(earlier.identity)
+                && leaves.equals(earlier.leaves)
+                && detachingOids.equals(earlier.detachingOids)
+                && (columns.equals(earlier.columns)
+                        || findChangedColumns(schema, earlier, false).isEmpty());
     }
 
     /** For a table with a primary key, whose oid is the second part of the identity. */

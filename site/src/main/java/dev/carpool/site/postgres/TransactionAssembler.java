@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -34,6 +35,7 @@ final class TransactionAssembler {
     private final List<Integer> xids = new ArrayList<>();
     private @Nullable OpenRepair repair;
     private int xid;
+    private long repeatedCommitLsn;
     private long lastWriteMicros;
     private PgOutput.@Nullable Origin origin;
     /** The time of this session's last commit without an origin, or 0. */
@@ -95,26 +97,39 @@ final class TransactionAssembler {
             }
             case PgOutput.Origin found -> origin = found;
             case PgOutput.Relation relation -> decoder.addRelation(relation);
-            case PgOutput.Row row -> addRow(row);
-            case PgOutput.Truncate truncate -> getBuffer().add(decoder.decodeTruncate(truncate));
+            case PgOutput.Row row -> addRow(row, _ -> true);
+            case PgOutput.Truncate truncate -> getBuffer().add(decoder.decodeTruncate(truncate, _ -> true));
             case PgOutput.Message logical -> addLogicalMessage(logical);
             case PgOutput.Commit commit -> endTransaction(commit);
             case PgOutput.Other _ -> {}
         }
     }
 
-    /** Notes a message of a transaction that the store has already. */
-    void skipMessage(PgOutput message) {
-        if (message instanceof PgOutput.Relation relation) {
-            decoder.setTupleColumns(relation);
+    /**
+     * Notes a message of a transaction that the store has already. The open repair gets its changes of the tables that were
+     * suspended, whose positions {@code resumedLsns} has by oid.
+     */
+    void addRepeatedMessage(PgOutput message, Map<Long, Long> resumedLsns)
+            throws SQLException, IOException, InterruptedException {
+        LongPredicate lacksTransaction = oid -> repeatedCommitLsn >= resumedLsns.getOrDefault(oid, Long.MAX_VALUE);
+        switch (message) {
+            case PgOutput.Begin begin -> {
+                xid = begin.xid();
+                repeatedCommitLsn = begin.commitLsn();
+            }
+            case PgOutput.Relation relation -> decoder.addRelation(relation);
+            case PgOutput.Row row -> addRow(row, lacksTransaction);
+            case PgOutput.Truncate truncate -> getBuffer().add(decoder.decodeTruncate(truncate, lacksTransaction));
+            case PgOutput.Origin _, PgOutput.Message _, PgOutput.Commit _, PgOutput.Other _ -> {}
         }
     }
 
-    private void addRow(PgOutput.Row row) throws SQLException, IOException, InterruptedException {
+    private void addRow(PgOutput.Row row, LongPredicate isSelectedOid)
+            throws SQLException, IOException, InterruptedException {
         if (contradiction == null) {
             try {
-                getBuffer().add(decoder.decodeRow(row, xid));
-                rowCounter.increment();
+                getBuffer().add(decoder.decodeRow(row, xid, isSelectedOid));
+                rowCounter.increment(isSelectedOid.test(row.oid()) ? 1 : 0);
             } catch (CopyRequiredException | SessionRestartException e) {
                 contradiction = e;
             }

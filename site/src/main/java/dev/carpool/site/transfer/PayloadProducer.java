@@ -244,9 +244,14 @@ final class PayloadProducer {
         if (spooled.isPresent()) {
             return new Result(key.toPayloadKey(), spooled.get());
         }
-        closer.closeVersion(fetch.key().getLaterVersion())
-                .merges()
-                .checkReadable(siteId, fetch.key().toVersion());
+        ClosedVersion closed = closer.closeVersion(fetch.key().getLaterVersion());
+        closed.merges()
+                .checkReadable(
+                        siteId,
+                        () -> fetch.key().definition().getReadColumns().keySet().stream()
+                                .map(table -> catalog.getTable(table).declaredName()),
+                        fetch.key().toVersion(),
+                        closed.latestCommitVersion());
         ReferenceView references = replica.openView(fetch.key(), requester::readProjection);
         ScanQueue queue = fetch.key().isDiff() ? diffQueue : scanQueue;
         pendingScanCount.incrementAndGet();

@@ -2,7 +2,6 @@ package dev.carpool.site.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.carpool.core.CarpoolException;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.Settings;
 import dev.carpool.core.testing.TestingPostgres;
@@ -16,7 +15,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A running stream reads the catalog without waiting for the locks of the store's tables. */
 class SourceLocksTest {
@@ -46,7 +44,6 @@ class SourceLocksTest {
     }
 
     @Test
-    @ExpectedToFail(value = "reconnecting_site_waits_for_table_lock", withExceptions = CarpoolException.class)
     void reconnectsWhileATableWithAGeneratedColumnIsLocked() throws SQLException {
         String sourceSql = SCHEMA.formatted("GENERATED ALWAYS AS (id * 2) STORED");
         try (TestingPostgres server = TestingPostgres.start(SETTINGS);

@@ -60,7 +60,7 @@ class SourceMaintenanceTest extends TestingSourceBase {
             Database.execute(job, "BEGIN; LOCK t_0");
             site.start();
 
-            site.awaitUnavailableReason("t_0 by pid");
+            site.waitUntil(() -> site.source.getWarnings().toString().contains("t_0 by pid"));
         }
         site.assertEqualToSource(ROWS, "t");
     }

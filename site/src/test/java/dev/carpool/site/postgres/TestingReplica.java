@@ -34,6 +34,7 @@ import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** A site 7 that follows a new database of a test server. */
 final class TestingReplica implements AutoCloseable {
@@ -154,7 +155,10 @@ final class TestingReplica implements AutoCloseable {
 
     /** Runs a query at a version. Its {@code %s} is replaced by the table. */
     List<List<String>> querySite(String sqlFormat, String table, long version) {
-        checkReadable(version);
+        source.getStore()
+                .closeVersion(version)
+                .merges()
+                .checkReadable(options.siteId(), () -> Stream.of(table), version, Long.MAX_VALUE);
         try (StoreReader reader = source.getStore().openReader(version)) {
             return database.query(
                     sqlFormat.formatted(reader.getSnapshotSql(table, version)), row -> Database.getTexts(row, 1));

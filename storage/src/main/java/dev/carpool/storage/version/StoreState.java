@@ -206,6 +206,10 @@ record StoreState(
     }
 
     StoreState addMerges(MergeIntervals added) {
+        return withMerges(merges.union(added));
+    }
+
+    StoreState withMerges(MergeIntervals newMerges) {
         return new StoreState(
                 formatVersion,
                 identity,
@@ -215,7 +219,7 @@ record StoreState(
                 oldestVersion,
                 fenceReason,
                 columnStates,
-                merges.union(added));
+                newMerges);
     }
 
     StoreState withOldestVersion(long version) {

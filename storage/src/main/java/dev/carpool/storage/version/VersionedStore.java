@@ -156,11 +156,12 @@ public final class VersionedStore implements AutoCloseable {
                             .orElse(e);
                 }
             }
+            long commitVersion = writer.getDurableVersion();
             return new ClosedVersion(
                     reader.getIncarnation(),
-                    writer.getDurableVersion(),
+                    commitVersion,
                     queue.getCompleteAtNanos(version),
-                    tables.getState().merges());
+                    tables.getState().merges().endTableIntervals(_ -> true, Math.max(version, commitVersion) + 1));
         }
     }
 

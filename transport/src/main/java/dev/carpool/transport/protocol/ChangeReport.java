@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,7 @@ public record ChangeReport(
         MergeIntervals merges) {
     private static final int LAYOUT_FLAG = 1;
     private static final int MERGE_FLAG = 2;
+    private static final int TABLE_MERGE_FLAG = 4;
 
     public ChangeReport {
         // The stored reference copies of formats 1 and 2 have no merges.
@@ -78,11 +80,17 @@ public record ChangeReport(
         output.writeSigned(latestCommitVersion - toVersion);
         output.writeUnsigned(omittedAgeMs);
         boolean hasMerges = !merges.intervals().isEmpty();
-        output.writeUnsigned((layout == null ? 0 : LAYOUT_FLAG) | (hasMerges ? MERGE_FLAG : 0));
+        boolean hasTableMerges = !merges.byTable().isEmpty();
+        output.writeUnsigned((layout == null ? 0 : LAYOUT_FLAG)
+                | (hasMerges ? MERGE_FLAG : 0)
+                | (hasTableMerges ? TABLE_MERGE_FLAG : 0));
         if (hasMerges) {
-            output.writeList(merges.intervals(), (writer, interval) -> {
-                writer.writeUnsigned(interval.startVersion());
-                writer.writeUnsigned(interval.endVersion());
+            writeIntervals(output, merges);
+        }
+        if (hasTableMerges) {
+            output.writeList(List.copyOf(merges.byTable().keySet()), (writer, name) -> {
+                writer.writeString(name);
+                writeIntervals(writer, merges.getTableMerges(name));
             });
         }
         if (layout != null) {
@@ -93,15 +101,29 @@ public record ChangeReport(
         return output.toByteArray();
     }
 
+    private static void writeIntervals(WireWriter output, MergeIntervals merges) {
+        output.writeList(merges.intervals(), (writer, interval) -> {
+            writer.writeUnsigned(interval.startVersion());
+            writer.writeUnsigned(interval.endVersion());
+        });
+    }
+
+    private static List<MergeIntervals.Interval> readIntervals(WireReader input) {
+        return input.readList(reader -> new MergeIntervals.Interval(reader.readUnsigned(), reader.readUnsigned()));
+    }
+
     public static ChangeReport decode(byte[] payload, Catalog catalog, long toVersion) {
         WireReader input = new WireReader(payload);
         long latestCommitVersion = input.readSigned() + toVersion;
         long omittedAgeMs = input.readUnsigned();
         long flags = input.readUnsigned();
-        MergeIntervals merges = (flags & MERGE_FLAG) == 0
-                ? MergeIntervals.EMPTY
-                : new MergeIntervals(input.readList(
-                        reader -> new MergeIntervals.Interval(reader.readUnsigned(), reader.readUnsigned())));
+        List<MergeIntervals.Interval> intervals = (flags & MERGE_FLAG) == 0 ? List.of() : readIntervals(input);
+        Map<String, MergeIntervals> byTable = new TreeMap<>();
+        if ((flags & TABLE_MERGE_FLAG) != 0) {
+            input.readList(reader -> Map.entry(reader.readString(), new MergeIntervals(readIntervals(reader))))
+                    .forEach(entry -> byTable.put(entry.getKey(), entry.getValue()));
+        }
+        MergeIntervals merges = new MergeIntervals(intervals, byTable);
         boolean hasLayout = (flags & LAYOUT_FLAG) != 0;
         long baseVersion = hasLayout ? input.readUnsigned() : 0;
         ReferenceLayout layout = hasLayout ? ReferenceLayout.read(input) : null;
