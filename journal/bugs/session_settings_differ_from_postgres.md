@@ -12,6 +12,5 @@
 | --- | --- | --- |
 | `DECLARE` and `FETCH` in one string, outside a block | Works | 25P01 |
 | `SET bytea_output` between `DECLARE` and `FETCH` | The new format | The old format |
-| `date_column - 2147483647` | 22008 | A date in 5877586 BC |
 
 **Test:** `SessionStateTest.fetchUsesTheCurrentByteaOutput` is expected to fail.

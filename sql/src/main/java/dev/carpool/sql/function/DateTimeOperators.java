@@ -9,6 +9,8 @@ import dev.carpool.sql.value.DateTimes;
 import dev.carpool.sql.value.Interval;
 import dev.carpool.sql.value.Numerics;
 import dev.carpool.sql.value.Types;
+import java.time.DateTimeException;
+import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -19,6 +21,15 @@ final class DateTimeOperators {
     /** No date of the years 1 to 9999 overflows by an offset below this many days. */
     private static final long MAX_SAFE_DAYS = 1_000_000;
 
+    /** The range of PostgreSQL's dates, which is smaller than DuckDB's. */
+    private static final LocalDate MIN_DATE = LocalDate.of(-4713, 11, 24);
+
+    private static final LocalDate MAX_DATE = LocalDate.of(5_874_897, 12, 31);
+
+    /** Shifts a date so that DuckDB overflows outside that range. A comparison would repeat the operand, exponentially in a chain. */
+    private static final String CHECKED_DATE_SQL = "((((%%s - %1$d) + %1$d) + %2$d) - %2$d)"
+            .formatted(Integer.MAX_VALUE - 1 + MIN_DATE.toEpochDay(), Integer.MAX_VALUE - 1 - MAX_DATE.toEpochDay());
+
     private DateTimeOperators() {}
 
     static void register(FunctionRegistry registry) {
@@ -28,9 +39,13 @@ final class DateTimeOperators {
             UnaryOperator<Interval> signed = interval -> sign > 0 ? interval : interval.negate();
             registry.define(
                             operator + "(date, int4) date",
-                            call -> call.getDate(0).plusDays(sign * call.getLong(1)))
+                            call -> checkRange(call.getDate(0).plusDays(sign * call.getLong(1))))
                     .withFailingSql(template)
-                    .neverFailsIf(arguments -> Magnitudes.estimate(arguments.getLast()) < MAX_SAFE_DAYS);
+                    .neverFailsIf(DateTimeOperators::hasSafeDayCount)
+                    .withSpecialization(arguments -> hasSafeDayCount(arguments)
+                            ? null
+                            : new Expression.Call(
+                                    operator, CHECKED_DATE_SQL.formatted(template), arguments, SqlType.DATE, true));
             registry.define(
                             operator + "(date, interval) timestamp",
                             call -> DateTimes.add(
@@ -123,6 +138,17 @@ final class DateTimeOperators {
 
     private static boolean isSmallProduct(List<Expression> factors) {
         return estimateDays(factors.getFirst()) * Magnitudes.estimate(factors.getLast()) < MAX_SAFE_DAYS;
+    }
+
+    private static boolean hasSafeDayCount(List<Expression> arguments) {
+        return Magnitudes.estimate(arguments.getLast()) < MAX_SAFE_DAYS;
+    }
+
+    private static LocalDate checkRange(LocalDate date) {
+        if (date.isBefore(MIN_DATE) || date.isAfter(MAX_DATE)) {
+            throw new DateTimeException("date out of range");
+        }
+        return date;
     }
 
     private static boolean isSmallInterval(Expression interval) {
