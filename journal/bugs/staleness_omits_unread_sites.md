@@ -25,3 +25,5 @@ even if its site commits nothing.
 
 **Test:** `NodeFaultTest.versionsIncludeTheCommitsOfAnUnreadSiteWhoseClockIsAhead`, `SiteClocksTest`, `HistoryExchangeTest` and
 `SiteClockTest.hubKeepsTheClockOfAnOfflineSite`. `NodeFaultTest.clockJumpOfAnOfflineSiteAffectsOnlyTheQueriesThatReadIt` tests the limit's bound.
+
+**Later:** The promise check saw ages up to 6 s too low under fast clocks. One cause was found by reading: a hub replaced its estimate of a clock with each report, so a report that had waited 6 s on a link or in a paused hub set it back by 6 s. A report now has an id that changes when the clock steps, and the hub keeps the fastest report of each id. That costs 5 bytes a report. `SiteClocksTest.delayedReportDoesNotSetAClockBack` tests it. Whether the promise check had met this cause is unconfirmed.

@@ -12,10 +12,13 @@ final class SiteClocks {
     /** A site that is neither connected nor offline for this long uses other hubs, which have its later reports. */
     static final Duration EXPIRY = Duration.ofMinutes(1);
 
+    /** The monotonic clocks of two machines differ by less than this fraction of the elapsed time. */
+    private static final int DRIFT_DIVISOR = 1000;
+
     private final LongSupplier nanoClock;
     private final Map<Integer, Report> reportsBySite = new HashMap<>();
 
-    private record Report(long epochMicros, long receivedAtNanos, long usedAtNanos) {
+    private record Report(int clockId, long epochMicros, long receivedAtNanos, long usedAtNanos) {
         long extrapolateMicros(long nowNanos) {
             return epochMicros + TimeUnit.NANOSECONDS.toMicros(nowNanos - receivedAtNanos);
         }
@@ -25,9 +28,15 @@ final class SiteClocks {
         this.nanoClock = nanoClock;
     }
 
-    synchronized void addReport(int siteId, long epochMicros) {
+    /** A report's delay makes its clock look behind, so the fastest recent report of a clock counts. */
+    synchronized void addReport(int siteId, long epochMicros, int clockId) {
         long nowNanos = nanoClock.getAsLong();
-        reportsBySite.put(siteId, new Report(epochMicros, nowNanos, nowNanos));
+        Report previous = reportsBySite.get(siteId);
+        long minMicros = previous == null || previous.clockId != clockId
+                ? 0
+                : previous.extrapolateMicros(nowNanos)
+                        - TimeUnit.NANOSECONDS.toMicros(nowNanos - previous.receivedAtNanos) / DRIFT_DIVISOR;
+        reportsBySite.put(siteId, new Report(clockId, Math.max(epochMicros, minMicros), nowNanos, nowNanos));
     }
 
     /** Returns those of {@code siteIds} whose clock has reached {@code minMicros}. */
@@ -43,7 +52,7 @@ final class SiteClocks {
     synchronized long getLatestMicros(IntRanges activeSites, long maxMicros) {
         long nowNanos = nanoClock.getAsLong();
         reportsBySite.replaceAll((siteId, report) -> activeSites.contains(siteId)
-                ? new Report(report.epochMicros(), report.receivedAtNanos(), nowNanos)
+                ? new Report(report.clockId(), report.epochMicros(), report.receivedAtNanos(), nowNanos)
                 : report);
         return reportsBySite.values().stream()
                 .filter(report -> nowNanos - report.usedAtNanos() < EXPIRY.toNanos())

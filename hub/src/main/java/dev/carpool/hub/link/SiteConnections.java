@@ -227,7 +227,7 @@ final class SiteConnections implements ConnectionListener {
 
     private void observeCommit(int siteId, CommitReport report, long catalogVersion) {
         observeMark(siteId, new HighWaterMark(report.incarnation(), report.commitVersion(), 0, catalogVersion));
-        clocks.addReport(siteId, report.epochMicros());
+        clocks.addReport(siteId, report.epochMicros(), report.clockId());
     }
 
     private void observeMark(int siteId, HighWaterMark mark) {

@@ -12,10 +12,19 @@ class SiteClocksTest {
     private final SiteClocks clocks = new SiteClocks(nanos::get);
 
     @Test
+    void delayedReportDoesNotSetAClockBack() {
+        clocks.addReport(1, 60_000_000, 0);
+        nanos.addAndGet(TimeUnit.SECONDS.toNanos(7));
+        clocks.addReport(1, 61_000_000, 0);
+
+        assertThat(clocks.getLatestMicros(IntRanges.ALL, Long.MAX_VALUE)).isEqualTo(67_000_000 - 7000);
+    }
+
+    @Test
     void followsTheLatestReportOfEachSiteUpToTheLimit() {
-        clocks.addReport(1, 900);
-        clocks.addReport(1, 100);
-        clocks.addReport(2, 5000);
+        clocks.addReport(1, 900, 1);
+        clocks.addReport(1, 100, 0);
+        clocks.addReport(2, 5000, 0);
         nanos.addAndGet(7000);
 
         assertThat(clocks.getLatestMicros(IntRanges.ALL, 1000)).isEqualTo(107);
@@ -24,9 +33,9 @@ class SiteClocksTest {
 
     @Test
     void selectsTheSitesWhoseExtrapolatedClockHasReachedATime() {
-        clocks.addReport(1, 99);
-        clocks.addReport(2, 100);
-        clocks.addReport(3, 100);
+        clocks.addReport(1, 99, 0);
+        clocks.addReport(2, 100, 0);
+        clocks.addReport(3, 100, 0);
         nanos.addAndGet(7000);
 
         assertThat(clocks.selectSitesFrom(IntRanges.of(1, 2, 4), 107)).isEqualTo(IntRanges.of(2));
@@ -34,8 +43,8 @@ class SiteClocksTest {
 
     @Test
     void ignoresASiteThatUsesOtherHubs() {
-        clocks.addReport(1, 100);
-        clocks.addReport(2, 5000);
+        clocks.addReport(1, 100, 0);
+        clocks.addReport(2, 5000, 0);
         nanos.addAndGet(SiteClocks.EXPIRY.toNanos());
 
         assertThat(clocks.getLatestMicros(IntRanges.of(1), Long.MAX_VALUE))

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /** Checks a site's history against what its hubs remember, and tells them of each commit. It is thread-safe. */
@@ -34,6 +35,12 @@ final class HistoryExchange implements ConnectionListener {
     private final Set<RpcConnection> connections = ConcurrentHashMap.newKeySet();
     private final Set<RpcConnection> refusedConnections = ConcurrentHashMap.newKeySet();
     private final Map<RpcConnection, SentReport> lastReports = new ConcurrentHashMap<>();
+
+    /** A random start tells this process from the previous one. */
+    private int clockId = ThreadLocalRandom.current().nextInt();
+
+    /** The wall clock less the monotonic one, when clockId last changed. */
+    private long clockOffsetMicros;
 
     record SentReport(CommitReport report, long createdAtNanos, long nextCommitReportNanos) {
         /** Returns whether {@code current}, which was created at {@code nowNanos}, is due. */
@@ -146,8 +153,17 @@ final class HistoryExchange implements ConnectionListener {
     /** The version is read first, so that it is never that of a later incarnation. */
     private CommitReport createReport() {
         long commitVersion = store.getLatestCommitVersion();
-        return new CommitReport(
-                store.getIncarnation(), commitVersion, ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
+        long epochMicros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+        return new CommitReport(store.getIncarnation(), commitVersion, epochMicros, updateClockId(epochMicros));
+    }
+
+    private synchronized int updateClockId(long epochMicros) {
+        long offsetMicros = epochMicros - TimeUnit.NANOSECONDS.toMicros(System.nanoTime());
+        if (Math.abs(offsetMicros - clockOffsetMicros) > MAX_CLOCK_STEP_MICROS) {
+            clockOffsetMicros = offsetMicros;
+            clockId++;
+        }
+        return clockId;
     }
 
     private void refuseHub(RpcConnection connection, String reason) {

@@ -20,8 +20,8 @@ class HistoryExchangeTest {
     void reportsAClockStepAtOnceAndACommitEverySecond(
             long commitVersion, long elapsedMs, long wallElapsedMs, boolean isDue) {
         HistoryExchange.SentReport sent =
-                new HistoryExchange.SentReport(new CommitReport(1, 5, 0), 0, TimeUnit.SECONDS.toNanos(1));
-        CommitReport current = new CommitReport(1, commitVersion, TimeUnit.MILLISECONDS.toMicros(wallElapsedMs));
+                new HistoryExchange.SentReport(new CommitReport(1, 5, 0, 0), 0, TimeUnit.SECONDS.toNanos(1));
+        CommitReport current = new CommitReport(1, commitVersion, TimeUnit.MILLISECONDS.toMicros(wallElapsedMs), 0);
 
         assertThat(sent.isSupersededBy(current, TimeUnit.MILLISECONDS.toNanos(elapsedMs)))
                 .isEqualTo(isDue);

@@ -81,9 +81,13 @@ public final class LinkProtocol {
     /** From {@code barrierVersion} on, each site is read only with its commits from before the copy. */
     public record AdmittedCopy(long copyId, long barrierVersion) {}
 
-    /** A history of a site, its last commit, and its wall clock in microseconds since the Unix epoch. */
+    /**
+     * A history of a site, its last commit, and its wall clock in microseconds since the Unix epoch.
+     *
+     * @param clockId changes when that clock steps, so that a hub can tell a clock that was set back from a delayed report
+     */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-    public record CommitReport(long incarnation, long commitVersion, long epochMicros) {}
+    public record CommitReport(long incarnation, long commitVersion, long epochMicros, int clockId) {}
 
     /**
      * What one hub has seen of a history of a site.
