@@ -12,6 +12,8 @@
 
 That second was a guess, and the promise check found two sites whose probes took longer under load. The leader now records which probes are outstanding. A site that has *closed* a connection is not left out until its probe has failed. One that has gone *silent* at a hub still is after a second, since waiting for the other hub's timeout would add 5 s to each outage.
 
-**Cost:** A query waits up to about 7 s for a site that failed together with its hubs. A new leader has no such history, so a site that is still starting after a restart of the whole cluster is left out.
+**Cost:** A query waits up to about 7 s for a site that failed together with its hubs. 
 
 **Test:** `SiteExclusionTest.waitsBrieflyForSitesThatReconnectToRestartedHubs`, `excludesNoSiteThatIsDisconnectedOnlyForAMoment` and `excludesNoSiteThatHasClosedOneConnectionAndAnswersAProbeLate`.
+
+**Later (W15):** Healthy sites were still left out after a schema change, at which the hubs close every connection, and under a new leader whose hubs had just started. An outage that begins within 5 s of a hub's return or of a change of the nodes or the schema now gets 5 s, and 3 s more whenever another such site returns. A site that takes longer to alter its tables is unavailable. `SiteExclusionTest.waitsForSitesThatReconnectAfterASchemaChange` and `newLeaderWaitsForSitesThatStillConnectToRestartedHubs` test it.

@@ -125,6 +125,11 @@ public final class ClusterClock {
         return Duration.of(leadMicros, ChronoUnit.MICROS);
     }
 
+    /** Returns a time that is behind neither the leader's clock nor a hub's, unless that hub's sites contradict it. */
+    public long getHubEpochMicros() {
+        return Math.max(loop.getEpochMicros(), getLatestCredibleHubMicros());
+    }
+
     /** Returns the slowest clock among the leader's and the hubs'. */
     public long getEarliestMicros() {
         return reportsByHub.values().stream().mapToLong(this::getHubMicros).reduce(loop.getEpochMicros(), Math::min);

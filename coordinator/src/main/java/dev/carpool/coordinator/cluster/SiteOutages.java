@@ -15,6 +15,9 @@ public final class SiteOutages {
     /** A site that has lost all of its connections may be back at once. */
     private static final Duration MIN_OUTAGE_DURATION = Duration.ofSeconds(1);
 
+    /** The longest backoff with which a site dials. */
+    private static final Duration MAX_DIAL_INTERVAL = Duration.ofSeconds(3);
+
     private final Map<Integer, Long> startNanosBySite = new ConcurrentHashMap<>();
     private volatile IntRanges unavailableSites = IntRanges.EMPTY;
     private volatile OptionalLong hubReturnNanos = OptionalLong.empty();
@@ -26,6 +29,17 @@ public final class SiteOutages {
 
     /** The sites that have closed one connection, and have yet to answer the probe of another. */
     private volatile IntRanges unconfirmedSites = IntRanges.EMPTY;
+
+    /** The sites whose outage began soon after a change that makes healthy sites dial again, and the end of the wait for them. */
+    private record Redial(IntRanges sites, long deadlineNanos) {}
+
+    private volatile Redial redial = new Redial(IntRanges.EMPTY, 0);
+    private volatile OptionalLong membershipChangeNanos = OptionalLong.empty();
+
+    /** Records a change of the nodes or the schema. The hubs close every site's connection at the latter. */
+    public void recordMembershipChange(long nowNanos) {
+        membershipChangeNanos = OptionalLong.of(nowNanos);
+    }
 
     void updateReconnection(ClusterSnapshot previous, ClusterSnapshot next, long nowNanos) {
         unconfirmedSites = IntRanges.unionAll(next.inputs.hubs().stream()
@@ -43,13 +57,38 @@ public final class SiteOutages {
         IntRanges recentSites = IntRanges.from(startNanosBySite.entrySet().stream()
                         .filter(entry -> nowNanos - entry.getValue() < MIN_OUTAGE_DURATION.toNanos())
                         .mapToInt(Map.Entry::getKey))
-                .union(unconfirmedSites);
+                .union(unconfirmedSites)
+                .union(getRedialingSites(nowNanos));
         return nowNanos - current.hubChangeNanos < RECONNECT_DURATION.toNanos()
                 ? recentSites.union(current.sites)
                 : recentSites;
     }
 
+    private IntRanges getRedialingSites(long nowNanos) {
+        Redial current = redial;
+        return nowNanos - current.deadlineNanos < 0 ? current.sites : IntRanges.EMPTY;
+    }
+
+    /** The wait lasts while sites keep returning, since a hub needs a while for hundreds of handshakes. */
+    private void updateRedial(IntRanges sites, long nowNanos) {
+        IntRanges awaitedSites = getRedialingSites(nowNanos);
+        long remainingNanos = awaitedSites.isEmpty() ? 0 : redial.deadlineNanos - nowNanos;
+        if (!sites.containsAll(awaitedSites)) {
+            remainingNanos = Math.max(remainingNanos, MAX_DIAL_INTERVAL.toNanos());
+        }
+        long windowStartNanos = nowNanos - RECONNECT_DURATION.toNanos();
+        IntRanges lostSites = sites.subtract(unavailableSites);
+        if (!lostSites.isEmpty()
+                && (hasHubReturnedAfter(windowStartNanos)
+                        || membershipChangeNanos.orElse(windowStartNanos) - windowStartNanos > 0)) {
+            awaitedSites = awaitedSites.union(lostSites);
+            remainingNanos = RECONNECT_DURATION.toNanos();
+        }
+        redial = new Redial(awaitedSites.intersect(sites), nowNanos + remainingNanos);
+    }
+
     void setUnavailableSites(IntRanges sites, long nowNanos) {
+        updateRedial(sites, nowNanos);
         unavailableSites.subtract(sites).stream().forEach(startNanosBySite::remove);
         sites.subtract(unavailableSites).stream().forEach(siteId -> startNanosBySite.put(siteId, nowNanos));
         unavailableSites = sites;
@@ -65,6 +104,10 @@ public final class SiteOutages {
 
     /** Moves the start of the current outages back to where an earlier leader had it. */
     void inheritOutages(Map<Integer, Long> outageNanosBySite, long nowNanos) {
+        IntRanges oldSites = IntRanges.from(outageNanosBySite.entrySet().stream()
+                .filter(outage -> outage.getValue() > RECONNECT_DURATION.toNanos())
+                .mapToInt(Map.Entry::getKey));
+        redial = new Redial(redial.sites.subtract(oldSites), redial.deadlineNanos);
         outageNanosBySite.forEach((siteId, nanos) -> startNanosBySite.computeIfPresent(
                 siteId, (_, startNanos) -> nowNanos - Math.max(nanos, nowNanos - startNanos)));
     }

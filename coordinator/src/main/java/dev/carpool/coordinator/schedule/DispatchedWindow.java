@@ -462,7 +462,8 @@ final class DispatchedWindow implements Attempt.Execution {
                 .limit(MAX_REPLICA_CANDIDATES)
                 .toList();
 
-        String resultId = ResultPage.createResultId(context.random, context.loop.getEpochMicros() / 1_000_000);
+        String resultId = ResultPage.createResultId(
+                context.random, context.cluster.getClock().getHubEpochMicros() / 1_000_000);
         CompiledQuery compiled = attempt.key.compiled();
         // Without retention a second attempt would repeat the transfers, and be just as old when they end.
         RunQuery.AgeLimit ageLimit = new RunQuery.AgeLimit(

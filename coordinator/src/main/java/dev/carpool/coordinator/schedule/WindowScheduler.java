@@ -202,6 +202,7 @@ final class WindowScheduler implements QueryScheduler {
     public void updateMembership(Membership membership) {
         loop.execute(() -> {
             versions.observeCommit(membership.getSitesVersion());
+            monitor.getOutages().recordMembershipChange(loop.getNanos());
             tracker.updateMembership(membership);
             monitor.setTopology(membership.getPlannedTopology());
         });

@@ -1,6 +1,7 @@
 package dev.carpool.coordinator.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.InstanceOfAssertFactories.list;
 
 import dev.carpool.coordinator.cluster.ClusterStatus;
@@ -8,6 +9,7 @@ import dev.carpool.coordinator.schedule.QueryScheduler.QueryOutcome;
 import dev.carpool.coordinator.schedule.TestingSimulation.Sites;
 import dev.carpool.coordinator.schedule.TestingSimulation.Submission;
 import dev.carpool.core.IntRanges;
+import dev.carpool.protocol.ResultPage;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -283,6 +285,20 @@ class NodeFaultTest {
     @Test
     void stalenessCoversAnUnreadSiteIfTheLeaderIsFarBehind() {
         verifyStalenessOfUnreadSite(Duration.ofMinutes(-30));
+    }
+
+    @Test
+    void hubsDoNotTakeTheResultOfALeaderFarBehindForAnOldOne() {
+        runQuery();
+        simulation.loop.setClockOffset(Duration.ofDays(-1));
+        simulation.runFor(SECOND);
+        long startSecond = simulation.loop.getTrueEpochMicros() / 1_000_000;
+
+        Submission submission = simulation.submit("SELECT 2", Sites.NONE);
+        simulation.runFor(SECOND);
+
+        assertThat(new ResultPage.Key(submission.outcome.resultNow().result().resultId(), 0).parseEpochSecond())
+                .isCloseTo(startSecond, within(1L));
     }
 
     private void verifyStalenessOfUnreadSite(Duration leaderClockOffset) {

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** The simulation checks that each answer has exactly the sites that its outcome does not exclude. */
@@ -66,6 +67,7 @@ class SiteExclusionTest {
 
     @Test
     void newLeaderReportsTheSitesThatAnInheritedRunHasLeftOut() {
+        simulation.runFor(Duration.ofSeconds(10));
         simulation.hubs.transferTime = Duration.ofSeconds(10);
         simulation.hubs.setSiteOffline(4, true);
         simulation.runFor(SECOND);
@@ -95,6 +97,39 @@ class SiteExclusionTest {
         simulation.runFor(Duration.ofSeconds(5));
 
         assertThat(query.outcome.resultNow().excludedSites()).isEqualTo(IntRanges.of(3, 4));
+    }
+
+    @Test
+    void newLeaderWaitsForSitesThatStillConnectToRestartedHubs() {
+        simulation.runFor(Duration.ofSeconds(10));
+        List<String> hubNames = List.copyOf(simulation.hubs.hubs.keySet());
+        hubNames.forEach(simulation.hubs::crashHub);
+        List.of(2, 3, 4).forEach(siteId -> simulation.hubs.setSiteOffline(siteId, true));
+        hubNames.forEach(simulation.hubs::recoverHub);
+        simulation.replaceLeader();
+        Submission query = submit(SiteExclusion.UNAVAILABLE);
+
+        simulation.runFor(Duration.ofSeconds(4));
+        simulation.hubs.setSiteOffline(2, false);
+        simulation.runFor(Duration.ofSeconds(2));
+        simulation.hubs.setSiteOffline(3, false);
+        simulation.runFor(Duration.ofSeconds(6));
+
+        assertThat(query.outcome.resultNow().excludedSites()).isEqualTo(IntRanges.of(4));
+    }
+
+    @Test
+    void waitsForSitesThatReconnectAfterASchemaChange() {
+        simulation.runFor(Duration.ofSeconds(10));
+        simulation.changeMembership(IntRanges.EMPTY, Set.of());
+        simulation.hubs.setSiteOffline(4, true);
+        simulation.runFor(Duration.ofSeconds(2));
+        Submission query = submit(SiteExclusion.UNAVAILABLE);
+        simulation.runFor(SECOND);
+        simulation.hubs.setSiteOffline(4, false);
+        simulation.runFor(Duration.ofSeconds(3));
+
+        assertThat(query.outcome.resultNow().excludedSites()).isEqualTo(IntRanges.EMPTY);
     }
 
     @Test
