@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
         name = "status",
         description =
                 "Prints the leader, the zones, the hubs and each site's lag, link use and bytes."
-                        + " Exits with 3 if there is no leader, a hub is unreachable, or a site is disconnected, stalled or has an undeclared absence.")
+                        + " Exits with 3 if there is no leader, a hub is unreachable, a saved table has lost rows, or a site is disconnected, stalled or has an undeclared absence.")
 final class StatusCommand implements Callable<Integer> {
     private static final int DEGRADED_EXIT_CODE = 3;
     private static final double BYTES_PER_MEGABIT = 125_000;
@@ -70,6 +70,7 @@ final class StatusCommand implements Callable<Integer> {
             printStatus(status);
         }
         boolean isHealthy = !status.has("unavailable_reason")
+                && status.path("lost_table_count").asInt() == 0
                 && status.path("hubs")
                         .valueStream()
                         .allMatch(hub -> hub.path("live").asBoolean())
@@ -86,6 +87,11 @@ final class StatusCommand implements Callable<Integer> {
                 .forEach(name ->
                         output.printf("%-20s%s%n", name, status.path(name).asText()));
         status.path("zones").forEach(this::printZone);
+        if (status.path("lost_table_count").asInt() > 0) {
+            output.printf(
+                    "%s saved tables have LOST rows that no coordinator has; the coordinators' logs name them%n",
+                    status.path("lost_table_count"));
+        }
         printTable(HUB_FIELDS, status.path("hubs"));
         printTable(SITE_FIELDS, status.path("sites"));
         status.path("sites").forEach(this::printSourceHealth);

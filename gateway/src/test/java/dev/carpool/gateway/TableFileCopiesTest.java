@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -80,6 +81,27 @@ final class TableFileCopiesTest {
         assertThat(listFiles(1)).isNotEmpty().isEqualTo(listFiles(0));
         assertThat(cluster.getServices(0).tableFiles().hasMajorityOfCopies(NODE_1))
                 .isTrue();
+    }
+
+    @Test
+    void statusCountsATableWhoseFileNoCoordinatorHas() throws IOException, SQLException {
+        runStatements("CREATE TABLE budget AS SELECT 7 AS id", "CREATE TABLE empty (id int)");
+        waitUntil(
+                "every node has the file",
+                () -> IntStream.range(0, 3)
+                        .allMatch(index -> cluster.getServices(index)
+                                .tableFiles()
+                                .hasMajorityOfCopies(Set.of("coordinator-" + index))));
+        IntStream.range(0, 3).forEach(cluster::stopNode);
+        for (int index = 0; index < 3; index++) {
+            FileUtils.deleteFully(getFileDirectory(index));
+        }
+        IntStream.range(0, 3).forEach(cluster::startNode);
+
+        waitUntil("the status has the loss", () -> readLostTableCount() == 1);
+        cluster.awaitHealthy(0);
+        runStatements("TRUNCATE budget");
+        waitUntil("the status has no loss", () -> readLostTableCount() == 0);
     }
 
     @Test
@@ -187,6 +209,13 @@ final class TableFileCopiesTest {
                 execute(ann, sql);
             }
         }
+    }
+
+    private int readLostTableCount() {
+        return cluster.send(0, "operator", "GET", "/v1/status", "")
+                .body()
+                .path("lost_table_count")
+                .asInt(-1);
     }
 
     private void blockFiles(int index) throws IOException {

@@ -90,6 +90,9 @@ public final class TableFileService implements AutoCloseable {
     /** The missing files that a reachable peer has; -1 before the first comparison. */
     private volatile int fetchableCount = -1;
 
+    /** The saved tables with a present file that every coordinator has reported missing. */
+    private volatile List<String> lostTableNames = List.of();
+
     private volatile @Nullable String fetchFailure;
     private boolean hasStartVersion;
     private final Queue<UUID> unverifiedPresentIds = new ArrayDeque<>();
@@ -143,6 +146,10 @@ public final class TableFileService implements AutoCloseable {
                         failure == null
                                 ? "%s the saved tables: file_count=%d".formatted(Node.REFILL_REASON, fileCount)
                                 : "Cannot fetch a file of a saved table: " + failure);
+    }
+
+    public int getLostTableCount() {
+        return lostTableNames.size();
     }
 
     public long getQuotaBytes(String userName) {
@@ -442,7 +449,7 @@ public final class TableFileService implements AutoCloseable {
         verifyNextFile(unverifiedPresentIds, presentIds);
         verifyNextFile(unverifiedPastIds, savedIds);
         savedIds.addAll(presentIds);
-        fetchMissingFiles(savedIds, presentIds, state.version());
+        fetchMissingFiles(savedIds, presentIds, state);
         if (store.getFileCount() > 0) {
             Set<UUID> usedIds = getFileIds(log.getTable().getActiveQueriesAfter(0).stream()
                     .flatMap(query -> query.submission().context().namespace().views().values().stream()));
@@ -477,7 +484,7 @@ public final class TableFileService implements AutoCloseable {
     }
 
     /** Fetches the files that a reachable peer has, the present ones first. */
-    private void fetchMissingFiles(Set<UUID> savedIds, Set<UUID> presentIds, long viewVersion) {
+    private void fetchMissingFiles(Set<UUID> savedIds, Set<UUID> presentIds, ViewState state) {
         List<UUID> missingIds = savedIds.stream()
                 .filter(id -> !store.hasFile(id))
                 .sorted(Comparator.comparing(id -> !presentIds.contains(id)))
@@ -485,6 +492,11 @@ public final class TableFileService implements AutoCloseable {
         missingCount = Lists.filter(missingIds, presentIds::contains).size();
         Set<String> peerNames = missingIds.isEmpty() ? Set.of() : peers.getPeerNames();
         Map<String, Set<UUID>> idsByName = findHeldFiles(peerNames, new FindFiles(missingIds, false), LIST_TIMEOUT);
+        if (idsByName.keySet().containsAll(peerNames)) {
+            Set<UUID> lostIds = new HashSet<>(missingIds);
+            idsByName.values().forEach(lostIds::removeAll);
+            updateLostTables(state, lostIds);
+        }
         List<String> disconnectedNames = peers.getDisconnectedNames();
         // The copy itself can congest a link until its connection closes, so a recent holder still counts.
         long nowNanos = System.nanoTime();
@@ -504,7 +516,7 @@ public final class TableFileService implements AutoCloseable {
             Set<String> holders = getHolders(idsByName, id);
             try {
                 if (!holders.isEmpty()) {
-                    fetchFile(id, holders, viewVersion);
+                    fetchFile(id, holders, state.version());
                     fetchableCount = --remainingCount;
                 }
             } catch (CarpoolException e) {
@@ -516,6 +528,23 @@ public final class TableFileService implements AutoCloseable {
             LOG.warn("Cannot fetch a table file; retrying: {}", failure);
         }
         fetchFailure = failure;
+    }
+
+    private void updateLostTables(ViewState state, Set<UUID> lostIds) {
+        List<String> names = lostIds.isEmpty()
+                ? List.of()
+                : state.viewsByName().values().stream()
+                        .filter(view ->
+                                view.getFiles().stream().map(TableFile::id).anyMatch(lostIds::contains))
+                        .map(View::name)
+                        .sorted()
+                        .toList();
+        if (!lostTableNames.containsAll(names)) {
+            LOG.error(
+                    "No coordinator has all rows of the saved tables {}. Restore a backup, or truncate or drop them",
+                    names);
+        }
+        lostTableNames = names;
     }
 
     private static long getStagedBytes(TableFile file) {

@@ -10,6 +10,7 @@ import dev.carpool.coordinator.membership.ClusterCopies;
 import dev.carpool.coordinator.membership.MembershipService;
 import dev.carpool.coordinator.query.SchedulerReports;
 import dev.carpool.coordinator.query.SchedulerReports.Topic;
+import dev.carpool.coordinator.table.TableFileService;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
@@ -40,6 +41,7 @@ public final class StatusRoutes {
     private final SchedulerReports reports;
     private final CoordinatorPeers peers;
     private final MembershipService membership;
+    private final TableFileService tableFiles;
 
     record CoordinatorStatus(String name, boolean reachable) {}
 
@@ -51,6 +53,7 @@ public final class StatusRoutes {
         reports = services.queries().getReports();
         peers = services.peers();
         membership = services.membership();
+        tableFiles = services.tableFiles();
         this.activity = activity;
         peers.getHandlers()
                 .register(
@@ -89,6 +92,7 @@ public final class StatusRoutes {
                 .put("node", nodeName)
                 .put("time_ms", System.currentTimeMillis())
                 .putPOJO("coordinators", describeCoordinators())
+                .put("lost_table_count", tableFiles.getLostTableCount())
                 .put("active_query_count", log.getTable().getActiveCount())
                 .put("finished_query_count", log.getTable().getFinishedCount());
         try {
