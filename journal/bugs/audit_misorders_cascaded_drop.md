@@ -1,4 +1,4 @@
-# The audit log has a cascaded drop after the view's new creation
+# The audit log had a cascaded drop after the view's new creation
 
 **Found by:** testing of the last fixes of the SQL fixes.
 
@@ -6,10 +6,10 @@
 
 **Cause:** The fix of [audit_omits_cascaded_views](audit_omits_cascaded_views.md) records the dependent views after all of a transaction's statements.
 
-**Fix:** None; it stays open. The earlier fix was kept, since a missing event is worse than a misordered one. Returning the dependent views for each statement is left to try.
+**Fix:** A commit returns the dependent views of each change, and their events follow that change's own.
 
-**What failed on the way:** Nothing was tried.
+**What failed on the way:** Nothing.
 
 **Cost:** None.
 
-**Test:** `AccessControlTest.auditLogOrdersACascadedDropBeforeALaterCreation` is expected to fail.
+**Test:** `AccessControlTest.auditLogOrdersACascadedDropBeforeALaterCreation`, which failed before.

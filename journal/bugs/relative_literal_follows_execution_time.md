@@ -10,6 +10,8 @@
 
 **What failed on the way:** Nothing.
 
-**Cost:** Views and the log entries of prepared statements have a new field. PostgreSQL parses a prepared statement again after DDL or `ANALYZE` on its tables, which renews the literals; Carpool never does.
+**Cost:** Views and the log entries of prepared statements have a new field. 
 
 **Test:** `SessionStateTest.preparedStatementAndViewKeepTheTimeOfTheirLiterals`.
+
+**Later (W21):** PostgreSQL 15 keeps the literals through `INSERT`, `COMMENT` and DDL on other tables. It renews them after `ALTER TABLE`, `CREATE OR REPLACE VIEW`, `TRUNCATE`, `GRANT` or `ANALYZE` on a relation of the statement, after `CREATE SCHEMA`, and under another `search_path`. `RelativeLiterals` now renews them when a definition, the schemas or the path have changed. `TRUNCATE`, `GRANT` and `ANALYZE` still do not; autovacuum runs the last at any time, so no program can rely on either value. `SessionStateTest.ddlOnItsRelationsRenewsTheLiteralsOfAPreparedStatement` tests it.

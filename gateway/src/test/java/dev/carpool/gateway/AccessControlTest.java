@@ -33,7 +33,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 
 /** Users are changed at coordinator 0, and connect to coordinator 1. */
@@ -351,7 +350,6 @@ class AccessControlTest {
     }
 
     @Test
-    @ExpectedToFail(value = "audit_misorders_cascaded_drop", withExceptions = AssertionError.class)
     void auditLogOrdersACascadedDropBeforeALaterCreation() throws SQLException {
         setExtraUsers(createAnalyst("noor", Map.of(), new Privileges(null, Map.of())));
         try (Connection noor = connect("noor", "")) {

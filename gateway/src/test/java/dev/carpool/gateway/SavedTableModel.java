@@ -9,6 +9,7 @@ import dev.carpool.gateway.SavedTableState.ExpectedFailure;
 import dev.carpool.gateway.SavedTableState.Table;
 import dev.carpool.gateway.SavedTableStatement.Effect;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -271,7 +272,15 @@ final class SavedTableModel {
                 case Change.Create _ -> false;
                 case Change.Grant _ -> isDropped;
                 case Change.Insert _ -> isDropped || isReplaced;
-                case Change.Delete _ -> isDropped || isReplaced || hasLaterChange(index, id, Change::changesRows);
+                case Change.Delete delete ->
+                    isDropped
+                            || isReplaced
+                            || hasLaterChange(
+                                    index,
+                                    id,
+                                    later -> later instanceof Change.Truncate
+                                            || (later instanceof Change.Delete other
+                                                    && !Collections.disjoint(other.rows(), delete.rows())));
                 case Change.Truncate _, Change.Drop _ ->
                     wasModified(firstUseIndex, id) || hasReadNamesake(pending, possibleReadIndexes);
                 case Change.Rename _ ->

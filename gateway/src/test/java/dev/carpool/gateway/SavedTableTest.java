@@ -155,7 +155,7 @@ class SavedTableTest {
             execute(first, "CREATE TABLE seats (id int PRIMARY KEY)");
             for (List<String> conflict : List.of(
                     List.of("INSERT INTO seats VALUES (1), (2)", "INSERT INTO seats VALUES (2), (3)", "23505"),
-                    List.of("DELETE FROM seats WHERE id = 2", "DELETE FROM seats WHERE id = 3", "40001"),
+                    List.of("DELETE FROM seats WHERE id = 2", "DELETE FROM seats WHERE id = 2", "40001"),
                     List.of(
                             "INSERT INTO seats VALUES (4)",
                             "DROP TABLE seats; CREATE TABLE seats AS SELECT 5",

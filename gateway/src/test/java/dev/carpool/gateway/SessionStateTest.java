@@ -383,6 +383,23 @@ class SessionStateTest {
     }
 
     @Test
+    void ddlOnItsRelationsRenewsTheLiteralsOfAPreparedStatement() throws SQLException {
+        execute("CREATE VIEW renewed_base AS SELECT 1 AS id; CREATE VIEW renewed AS TABLE renewed_base");
+        execute("PREPARE instant AS SELECT 'now'::timestamptz FROM renewed");
+        List<String> original = queryRows(connection, "EXECUTE instant");
+        execute("CREATE TABLE unrelated (id int)");
+        assertThat(queryRows(connection, "EXECUTE instant")).isEqualTo(original);
+
+        execute("CREATE OR REPLACE VIEW renewed_base AS SELECT 2 AS id");
+        execute("BEGIN");
+        List<String> expected = queryRows(connection, "SELECT now()");
+        assertThat(queryRows(connection, "EXECUTE instant")).isEqualTo(expected);
+        execute("COMMIT");
+        assertThat(queryRows(connection, "EXECUTE instant")).isEqualTo(expected);
+        execute("DROP VIEW renewed_base CASCADE; DROP TABLE unrelated");
+    }
+
+    @Test
     void tableFromAQueryKeepsIntervalQualifiers() throws SQLException {
         execute("CREATE TEMP TABLE declared (x interval hour)");
         execute("CREATE TEMP TABLE derived AS SELECT x, x::interval day AS y, x + x AS z FROM declared");

@@ -16,9 +16,11 @@ import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.query.RelationName;
 import dev.carpool.core.query.Schema;
 import dev.carpool.core.query.View;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -41,7 +43,7 @@ public final class RelationSet {
     private final Map<String, View> views;
     private final Map<String, Schema> schemas;
     private final TransactionRoles roles;
-    private final List<String> droppedDependentNames = new ArrayList<>();
+    private final List<List<String>> dependentNamesByChange = new ArrayList<>();
 
     /** Throws the error of the first of the requester's changes that does not apply. */
     RelationSet(
@@ -66,7 +68,10 @@ public final class RelationSet {
                 .filter(view -> !view.isTable())
                 .forEach(view -> views.put(view.name(), view.withRenamedInputs(this::findInputName)));
         schemas = new TreeMap<>(state.schemasByName());
-        requester.viewChanges().forEach(change -> change.applyTo(this));
+        for (ViewChange change : requester.viewChanges()) {
+            dependentNamesByChange.add(new ArrayList<>());
+            change.applyTo(this);
+        }
         roles.finishChanges(requester.roleName());
     }
 
@@ -242,6 +247,32 @@ public final class RelationSet {
                 .toList();
     }
 
+    /** Returns a value that changes with the search path, the set of schemas, and the definitions of the relations that have or are read under localNames. */
+    public List<Object> describeDefinitions(Set<String> localNames) {
+        Set<String> names = new TreeSet<>(localNames);
+        views.values().stream()
+                .filter(view -> localNames.contains(view.getLocalName()))
+                .forEach(view -> names.add(view.name()));
+        List<Object> definitions = new ArrayList<>(List.of(requester.searchPath(), Set.copyOf(schemas.keySet())));
+        for (Deque<String> pending = new ArrayDeque<>(names); !pending.isEmpty(); ) {
+            String name = pending.remove();
+            catalog.findDeclaredTable(name).ifPresent(definitions::add);
+            View view = views.get(name);
+            if (view != null) {
+                definitions.add(List.of(
+                        view.id(),
+                        name,
+                        view.ownerName(),
+                        view.columns(),
+                        view.isTable() ? "" : view.sql(),
+                        view.creationMicros()));
+                new TreeSet<>(view.inputs().keySet())
+                        .stream().filter(names::add).forEach(pending::add);
+            }
+        }
+        return definitions;
+    }
+
     /** Returns the views and tables that a statement of the requester can name. */
     public List<View> listKnownRelations() {
         return views.values().stream().filter(this::isKnown).toList();
@@ -273,9 +304,9 @@ public final class RelationSet {
         return schemas;
     }
 
-    /** Returns the relations that CASCADE has dropped, including those that are hidden from the requester. */
-    List<String> getDroppedDependentNames() {
-        return droppedDependentNames;
+    /** Returns, for each change so far, the relations that its CASCADE has dropped, including those that are hidden from the requester. */
+    List<List<String>> getDependentNamesByChange() {
+        return dependentNamesByChange;
     }
 
     /** Returns a view with the types that its query now returns. */

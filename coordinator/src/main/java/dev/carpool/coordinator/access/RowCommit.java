@@ -24,7 +24,6 @@ public final class RowCommit {
         this.change = change;
         this.files = files;
         checkedFiles.addAll(change.table().getFiles());
-        checkedFiles.addAll(change.addedFiles());
     }
 
     ViewChange.ChangeRows getChange() {
@@ -33,9 +32,13 @@ public final class RowCommit {
 
     /** Throws UNIQUE_VIOLATION if a concurrent commit has added one of the change's keys. {@code table} has the change. */
     public void checkKeys(View table) {
+        // After a rebase, the rows that the change has kept are in other files too.
+        List<TableFile> addedFiles = change.getRebase().getInsertedFiles();
+        checkedFiles.addAll(change.addedFiles());
+        checkedFiles.addAll(addedFiles);
         List<TableFile> concurrentFiles = Lists.filter(table.getFiles(), file -> !checkedFiles.contains(file));
         if (!concurrentFiles.isEmpty()) {
-            PrimaryKeyCheck.checkKeys(files, table, change.addedFiles(), concurrentFiles);
+            PrimaryKeyCheck.checkKeys(files, table, addedFiles, concurrentFiles);
             checkedFiles.addAll(concurrentFiles);
         }
     }

@@ -2,6 +2,8 @@ package dev.carpool.coordinator.access;
 
 import static dev.carpool.sql.value.SqlErrors.fail;
 
+import dev.carpool.coordinator.table.DeletionRebase;
+import dev.carpool.coordinator.table.StagedFiles;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Lists;
 import dev.carpool.core.catalog.SqlType;
@@ -275,8 +277,14 @@ public sealed interface ViewChange {
      *
      * @param table with the files against which all added keys were checked
      * @param isTruncation whether it removes every file
+     * @param stagedFiles those of the transaction's session
      */
-    record ChangeRows(View table, boolean isTruncation, Set<TableFile> removedFiles, List<TableFile> addedFiles)
+    record ChangeRows(
+            View table,
+            boolean isTruncation,
+            Set<TableFile> removedFiles,
+            List<TableFile> addedFiles,
+            StagedFiles stagedFiles)
             implements ViewChange {
         /** Returns the net change of this one and a later one. */
         public ChangeRows mergeWith(ChangeRows later) {
@@ -291,17 +299,35 @@ public sealed interface ViewChange {
                     table.withTable(table.getTable().withUncommittedFiles(checkedFiles)),
                     isTruncation,
                     removed,
-                    later.applyTo(addedFiles));
+                    later.applyTo(addedFiles),
+                    stagedFiles);
+        }
+
+        /** Returns the same change of rows on the table's committed files, or nothing if those lack one of its deleted rows. */
+        public Optional<ChangeRows> rebaseOnto(List<TableFile> committedFiles) {
+            if (new HashSet<>(committedFiles).containsAll(removedFiles)) {
+                return Optional.of(this);
+            }
+            return getRebase()
+                    .computeResult(
+                            committedFiles,
+                            Set.copyOf(table.getFiles()),
+                            table.columns().size())
+                    .map(result -> new ChangeRows(
+                            table, isTruncation, result.replacedFiles(), result.listAddedFiles(), stagedFiles));
+        }
+
+        DeletionRebase getRebase() {
+            return stagedFiles.getRebase(table.id(), removedFiles, addedFiles);
         }
 
         @Override
         public void applyTo(RelationSet relations) {
             View current = relations.getCurrent(table);
             SavedTable old = relations.getVisibleRevision(current).getTable();
-            if (!new HashSet<>(old.files()).containsAll(removedFiles)) {
-                throw relations.createConflict(current);
-            }
-            List<TableFile> files = applyTo(old.files());
+            List<TableFile> files = rebaseOnto(old.files())
+                    .orElseThrow(() -> relations.createConflict(current))
+                    .applyTo(old.files());
             checkRowCount(current, TableFile.countRows(files));
             // A query in a snapshot needs the version of the committed rows. In any other, the log would replace these
             // files.
@@ -455,7 +481,7 @@ public sealed interface ViewChange {
                         .collect(Collectors.toSet()));
         droppedNames.forEach(relations.getViews()::remove);
         namedNames.forEach(droppedNames::remove);
-        relations.getDroppedDependentNames().addAll(droppedNames);
+        relations.getDependentNamesByChange().getLast().addAll(droppedNames);
         return droppedNames;
     }
 

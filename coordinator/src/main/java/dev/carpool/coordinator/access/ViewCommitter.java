@@ -45,10 +45,9 @@ public final class ViewCommitter {
     /**
      * The effect of a commit on its session.
      *
-     * @param dependentNames the relations that CASCADE has dropped, including those that are hidden from the requester
-     *
+     * @param dependentNamesByChange the relations that the CASCADE of each change has dropped, including hidden ones
      */
-    public record Commit(List<String> dependentNames, Map<String, View> temporaryRelations) {}
+    public record Commit(List<List<String>> dependentNamesByChange, Map<String, View> temporaryRelations) {}
 
     public ViewCommitter(
             Namespaces namespaces,
@@ -236,7 +235,7 @@ public final class ViewCommitter {
 
     private static Commit createCommit(RelationSet relations) {
         return new Commit(
-                relations.getDroppedDependentNames(),
+                relations.getDependentNamesByChange(),
                 relations.getTemporaryRelations().stream().collect(Collectors.toMap(View::name, view -> view)));
     }
 }

@@ -69,6 +69,7 @@ public final class Session implements AutoCloseable {
     private final SessionTransaction transaction;
     private final SessionRelations relations;
     private final ClusterQueries clusterQueries;
+    private final RelativeLiterals relativeLiterals;
     private final TableCommands tableCommands;
     private volatile SessionActivity activity;
 
@@ -116,6 +117,7 @@ public final class Session implements AutoCloseable {
         relations = new SessionRelations(client.user(), service, settings, client.audit());
         transaction = new SessionTransaction(settings, relations, portals);
         clusterQueries = new ClusterQueries(service, client.user(), settings, transaction, client.isGone());
+        relativeLiterals = new RelativeLiterals(clusterQueries, relations::getRelations);
         tableCommands = new TableCommands(service, relations, clusterQueries, client.copyInput());
         activity = SessionActivity.createIdle(settings);
     }
@@ -291,13 +293,15 @@ public final class Session implements AutoCloseable {
                     : WireType.TEXT;
             parameterTypes.add(Objects.requireNonNullElse(allDeclaredTypes.get(index), inferred));
         }
-        return new PreparedQuery(
+        PreparedQuery prepared = new PreparedQuery(
                 source,
                 allDeclaredTypes,
                 parameterTypes,
                 signature.fields(),
                 getTimeZone(),
                 clusterQueries.getNowMicros());
+        relativeLiterals.addStatement(prepared);
+        return prepared;
     }
 
     public Result executeStatement(SessionStatement statement, List<Argument> arguments) {
@@ -368,7 +372,9 @@ public final class Session implements AutoCloseable {
     }
 
     Result executePrepared(PreparedQuery prepared, List<Argument> arguments) {
-        return clusterQueries.runWithLiteralContext(prepared, () -> executeStatement(prepared.statement(), arguments));
+        return clusterQueries.runWithLiteralContext(
+                relativeLiterals.renewLiterals(prepared, getTimeZone()),
+                () -> executeStatement(prepared.statement(), arguments));
     }
 
     /** Throws if the transaction has failed and the statement does not end it. */

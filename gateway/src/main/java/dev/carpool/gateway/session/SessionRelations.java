@@ -230,15 +230,17 @@ final class SessionRelations implements AutoCloseable {
     /** Merges a change into the transaction's earlier one of that table, so that many statements leave few changes and files. */
     void addRowChange(ViewChange.ChangeRows change) {
         Optional<ViewChange.ChangeRows> earlier = findRowChange(change.table());
-        ViewChange.ChangeRows merged =
-                earlier.map(rows -> rows.mergeWith(change)).orElse(change);
+        ViewChange.ChangeRows merged = earlier.map(rows ->
+                        (change.removedFiles().isEmpty() ? rows : rebaseChange(rows, change.table())).mergeWith(change))
+                .orElse(change);
         List<ViewChange> newChanges = new ArrayList<>(changes);
         earlier.ifPresent(newChanges::remove);
         newChanges.add(new ViewChange.ChangeRows(
                 merged.table(),
                 merged.isTruncation(),
                 merged.removedFiles(),
-                files.mergeLastFiles(merged.addedFiles())));
+                files.mergeLastFiles(merged.addedFiles()),
+                files));
         setChanges(newChanges, change);
         releaseUnusedFiles();
     }
@@ -265,12 +267,12 @@ final class SessionRelations implements AutoCloseable {
                 if (action == CommitAction.DROP) {
                     addChange(new ViewChange.Discard(List.of(table)), "COMMIT");
                 } else if (action == CommitAction.DELETE_ROWS) {
-                    addRowChange(new ViewChange.ChangeRows(table, true, Set.of(), List.of()));
+                    addRowChange(new ViewChange.ChangeRows(table, true, Set.of(), List.of(), files));
                 }
             }
             ViewCommitter.Commit commit = committer.commitChanges(
                     getRequester(), conditions, chooseValidation(isOpaque), files, checkCancellation);
-            audit.recordViewChanges(changes, commit.dependentNames());
+            audit.recordViewChanges(changes, commit.dependentNamesByChange());
             temporaryRelations = commit.temporaryRelations();
 
             commitActions
@@ -317,6 +319,18 @@ final class SessionRelations implements AutoCloseable {
                         : e;
             }
         });
+    }
+
+    /** Returns a change as the running DELETE has seen it in {@code table}. The keys of its rewritten files then count as checked. */
+    private ViewChange.ChangeRows rebaseChange(ViewChange.ChangeRows change, View table) {
+        if (table.isTemporary() || change.removedFiles().isEmpty()) {
+            return change;
+        }
+        RelationSet relations = getRelations();
+        checkOwnKeys(table);
+        View committed = relations.getState().findById(table).orElseThrow();
+        return change.rebaseOnto(relations.getVisibleRevision(committed).getFiles())
+                .orElseThrow();
     }
 
     private RelationSnapshot takeSnapshot() {

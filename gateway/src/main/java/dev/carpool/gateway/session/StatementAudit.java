@@ -27,13 +27,17 @@ public record StatementAudit(AuditLog log, AuditLog.Actor actor) {
     }
 
     /** Records each committed change of a relation that is not temporary, and each one that CASCADE has dropped. */
-    public void recordViewChanges(List<ViewChange> changes, List<String> dependentNames) {
+    public void recordViewChanges(List<ViewChange> changes, List<List<String>> dependentNamesByChange) {
         List<CompletableFuture<?>> events = new ArrayList<>();
         BiConsumer<String, String> recorder = (action, detail) -> events.add(log.queueEvent(actor, action, detail));
-        changes.stream().filter(change -> !change.isTemporary()).forEach(change -> recordViewChange(change, recorder));
-        dependentNames.stream()
-                .filter(name -> !name.startsWith(RelationName.toKey(RelationName.TEMPORARY_SCHEMA, "")))
-                .forEach(name -> recorder.accept("view_dropped", name));
+        for (int index = 0; index < changes.size(); index++) {
+            if (!changes.get(index).isTemporary()) {
+                recordViewChange(changes.get(index), recorder);
+            }
+            dependentNamesByChange.get(index).stream()
+                    .filter(name -> !name.startsWith(RelationName.toKey(RelationName.TEMPORARY_SCHEMA, "")))
+                    .forEach(name -> recorder.accept("view_dropped", name));
+        }
         AuditLog.awaitEvents(events);
     }
 

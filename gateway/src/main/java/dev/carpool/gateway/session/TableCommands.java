@@ -94,8 +94,8 @@ final class TableCommands {
                         : relations.callInSnapshot(() -> deleteRows(delete, arguments));
             case Truncate(List<RelationName> names) -> {
                 Lists.map(names, name -> getTable(name, "TRUNCATE"))
-                        .forEach(table ->
-                                relations.addRowChange(new ViewChange.ChangeRows(table, true, Set.of(), List.of())));
+                        .forEach(table -> relations.addRowChange(
+                                new ViewChange.ChangeRows(table, true, Set.of(), List.of(), relations.getFiles())));
                 yield Result.ofCommand("TRUNCATE TABLE");
             }
             case DiscardTables _ -> {
@@ -230,7 +230,7 @@ final class TableCommands {
         }
         PrimaryKeyCheck.checkKeys(relations.getFiles(), table, files, table.getFiles());
         if (!files.isEmpty()) {
-            relations.addRowChange(new ViewChange.ChangeRows(table, false, Set.of(), files));
+            relations.addRowChange(new ViewChange.ChangeRows(table, false, Set.of(), files, relations.getFiles()));
         }
         return TableFile.countRows(files);
     }
@@ -264,15 +264,13 @@ final class TableCommands {
                 if (!keptRows.isEmpty()) {
                     addedFiles.add(relations
                             .getFiles()
-                            .writeFile(relations
-                                    .getFiles()
-                                    .readFile(file, List.of())
-                                    .selectRows(keptRows.stream().toArray())));
+                            .copyRows(file, keptRows.stream().toArray()));
                 }
             }
         }
         if (!removedFiles.isEmpty()) {
-            relations.addRowChange(new ViewChange.ChangeRows(table, false, removedFiles, addedFiles));
+            relations.addRowChange(
+                    new ViewChange.ChangeRows(table, false, removedFiles, addedFiles, relations.getFiles()));
         }
         return new Result(null, Collections.emptyIterator(), _ -> "DELETE " + positions.cardinality(), notices);
     }
