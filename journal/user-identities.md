@@ -31,7 +31,14 @@ A drop must revoke its object's grants. A tool that rebuilds 100 granted views e
 The entries are thus bounded by the most grants that existed at once, and an analyst's revocations of grants need no limit. Serials follow the clock, so a grant after a restore is above those that the lost cluster revoked.
 Restoring an older backup, revoking there, and then restoring a newer one can remove a grant that shared the slot.
 
+## Rights that remain or return
+
+A *register* is an entry of which a union keeps the latest value. A role's sites, inheritance, LDAP group and `LOGIN` each get one when they are first reduced, and a grant when it repeats one that `REVOKE` took.
+One register for all attributes was rejected: an unrelated `ALTER ROLE` in the restored cluster would hide a narrowing that only an offline site knows.
+
+A grant's register is named by the first grant of its chain. Another query, schema or owner of the object ends the chain, since the backup's grant then means something else.
+
 ## What is not revoked
 
 - A secret from after the backup that the confirmation omits gets no revocation. No node accepts it: the confirmed list has a higher version than any that holds it, and a later restore serves nothing before its own confirmation.
-- A role's password under another salt is a new one. Clients such as psql send only a salted verifier, which cannot be compared with another. Setting a password again is also a deliberate act, which no restore can cause.
+- A verifier under another salt is a new one. Clients such as psql send only that, and it cannot be compared with another. A password itself [is compared](bugs/revoked_password_returns_under_another_salt.md).

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.coordinator.log.QueryTable;
 import dev.carpool.coordinator.log.ViewState;
+import dev.carpool.coordinator.roles.Role;
 import dev.carpool.coordinator.roles.RoleState;
+import dev.carpool.core.IntRanges;
 import dev.carpool.core.Json;
 import dev.carpool.core.config.Privileges;
 import dev.carpool.core.config.Revocations;
@@ -21,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -29,7 +32,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The log stands for a restored one, and each test hands it the later users or revocations that a hub would report. */
 @Timeout(300)
@@ -174,7 +178,6 @@ class UserIdentityTest {
     }
 
     @Test
-    @ExpectedToFail(value = "restore_takes_rights_that_both_clusters_had", withExceptions = AssertionError.class)
     void restoredRolesKeepWhatWasGrantedAgainOrOnlyNarrowed() throws SQLException {
         try (Connection operator = connect("operator", "operator")) {
             execute(
@@ -189,6 +192,107 @@ class UserIdentityTest {
                             .grants())
                     .map(grant -> grant.permission().grantee())
                     .containsExactlyInAnyOrder("north", "south");
+        }
+    }
+
+    @Test
+    void restoreGivesTheRightsOfBothClustersInAnyOrderOfReports() throws SQLException {
+        try (Connection operator = connect("operator", "operator")) {
+            execute(
+                    operator,
+                    "CREATE USER north SITES (1, 2, 3); CREATE ROLE south; GRANT SELECT ON items TO north, south");
+            RoleState backup = getTable().getRoles();
+            List<Revocations> reports = new ArrayList<>();
+            for (String sql : List.of(
+                    "ALTER ROLE north NOLOGIN NOINHERIT SITES (1); REVOKE SELECT ON items FROM south",
+                    "ALTER ROLE north LOGIN SITES (1, 2, 4); GRANT SELECT ON items TO south",
+                    "REVOKE SELECT ON items FROM south",
+                    "DROP OWNED BY north; DROP ROLE north; CREATE USER north; GRANT SELECT ON items TO north, south")) {
+                execute(operator, sql);
+                reports.add(getTable().getUsers().revocations());
+                assertThat(getTable().getRoles().applyRevocations(reports.getLast(), 0))
+                        .isEqualTo(getTable().getRoles());
+            }
+
+            RoleState narrowed = backup.applyRevocations(reports.get(0), 0);
+            assertThat(listGrantees(narrowed)).containsExactly("north");
+            assertThat(narrowed.findLoginRole("north")).isEmpty();
+            assertThat(listGrantees(narrowed.withoutRestoredRights().applyRevocations(reports.get(1), 0)))
+                    .containsExactly("north");
+            for (RoleState state : List.of(backup, narrowed)) {
+                RoleState restored = state.applyRevocations(reports.get(1).union(reports.get(0)), 0);
+                Role north = restored.findLoginRole("north").orElseThrow();
+                assertThat(north.sites()).isEqualTo(IntRanges.of(1, 2));
+                assertThat(north.inherits()).isFalse();
+                assertThat(reports.get(1).containsKey(north.getLoginRevocationKey()))
+                        .isFalse();
+                assertThat(listGrantees(restored)).containsExactlyInAnyOrder("north", "south");
+                assertThat(listGrantees(restored.applyRevocations(reports.get(2), 0)))
+                        .containsExactly("north");
+                assertThat(listGrantees(restored.applyRevocations(reports.get(3), 0)))
+                        .containsExactly("south");
+            }
+            assertThat(reports.get(2).containsAll(reports.get(1))).isTrue();
+            assertThat(reports.get(1).containsAll(reports.get(2))).isFalse();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "%1$s; %3$s; %2$s",
+                "%3$s; %1$s; %2$s",
+                "%1$s; %2$s; %3$s",
+                "BEGIN, %1$s, %2$s, %3$s, COMMIT",
+                "%1$s; ALTER VIEW report OWNER TO ann; %2$s"
+            })
+    void repeatedGrantOfAChangedViewDoesNotRestoreTheEarlierOne(String format) throws SQLException {
+        try (Connection operator = connect("operator", "operator")) {
+            execute(operator, "CREATE VIEW report AS TABLE items; GRANT SELECT ON report TO bob");
+            RoleState backup = getTable().getRoles();
+
+            for (String sql : format.formatted(
+                            "REVOKE SELECT ON report FROM bob",
+                            "GRANT SELECT ON report TO bob",
+                            "CREATE OR REPLACE VIEW report AS SELECT * FROM items WHERE id = 1")
+                    .split("[;,]", -1)) {
+                execute(operator, sql);
+            }
+
+            Revocations revocations = getTable().getUsers().revocations();
+            assertThat(listGrantees(backup.applyRevocations(revocations, 0))).isEmpty();
+            assertThat(listGrantees(getTable().getRoles().applyRevocations(revocations, 0)))
+                    .containsExactly("bob");
+        }
+    }
+
+    @Test
+    void revokedPasswordCannotBeSetAgainUnderAnotherSalt() throws SQLException {
+        try (Connection operator = connect("operator", "operator")) {
+            execute(operator, "CREATE USER sam PASSWORD '%s'".formatted(Credentials.createVerifier("leaked")));
+            execute(operator, "ALTER ROLE sam PASSWORD 'second'");
+            execute(operator, "ALTER ROLE sam PASSWORD 'second'");
+            assertThat(getSqlState(operator, "ALTER ROLE sam PASSWORD 'leaked'"))
+                    .isEqualTo("22023");
+            assertThat(runQuery("sam", "second", "ALTER ROLE sam PASSWORD 'third'"))
+                    .isEqualTo("00000");
+            assertThat(runQuery("sam", "third", "ALTER ROLE sam PASSWORD 'second'"))
+                    .isEqualTo("22023");
+            assertThat(getSqlState(() -> connect("sam", "leaked"))).isEqualTo("28P01");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DROP TABLE private.pay", "DROP SCHEMA private CASCADE"})
+    void resultOfAMovedTableStaysClosedAfterItsDrop(String dropSql) throws SQLException {
+        try (Connection operator = connect("operator", "operator");
+                Connection bob = connect("bob", "bob")) {
+            execute(operator, "CREATE SCHEMA private; CREATE TABLE pay AS TABLE items; GRANT SELECT ON pay TO bob");
+            execute(bob, "DECLARE rows_of_pay CURSOR WITH HOLD FOR TABLE pay; FETCH 1 FROM rows_of_pay");
+            execute(operator, "ALTER TABLE pay SET SCHEMA private");
+            execute(operator, dropSql);
+
+            assertThat(getSqlState(bob, "FETCH 1 FROM rows_of_pay")).isEqualTo("42501");
         }
     }
 
@@ -228,6 +332,12 @@ class UserIdentityTest {
         assertThat(runQuery("operator", "operator", "CREATE ROLE readers")).isEqualTo("00000");
 
         assertThat(getTable().getUsers().toUserList().users()).isEqualTo(listUsers());
+    }
+
+    private static List<String> listGrantees(RoleState state) {
+        return state.grants().stream()
+                .map(grant -> grant.permission().grantee())
+                .toList();
     }
 
     /** Defines alex, who reads items through a role, owns the table budget, and has granted the view revenue to partner. */

@@ -119,7 +119,8 @@ class RolesIT extends RestoreTestBase {
                 Connection narrowed = connect("narrowed")) {
             assertThat(TestingCluster.queryLong(kept, SUM)).isEqualTo(1);
             assertThatThrownBy(() -> TestingCluster.queryLong(revoked, SUM)).hasMessageContaining("does not exist");
-            assertThatThrownBy(() -> TestingCluster.queryLong(narrowed, SUM)).hasMessageContaining("does not exist");
+            assertThat(TestingCluster.queryLong(narrowed, "SELECT count(*) FROM sales"))
+                    .isZero();
         }
         assertThatThrownBy(() -> connect("leaked")).hasMessageContaining("password authentication failed");
     }

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The roles as one transaction sees them: those of the query log, with its changes and its current role. */
@@ -121,7 +122,9 @@ final class TransactionRoles {
     /** A transaction that has no such grant stays one of views alone. */
     private void editGrants(Predicate<Permission> condition, BiConsumer<RoleEditor, Predicate<Permission>> edit) {
         if (editor == null
-                && committed.getState().grants().stream().map(Grant::permission).anyMatch(condition)) {
+                && Stream.concat(committed.getState().grants().stream(), committed.getState().revokedGrants().stream())
+                        .map(Grant::permission)
+                        .anyMatch(condition)) {
             editor = service.createEditor(committed);
         }
         if (editor != null) {

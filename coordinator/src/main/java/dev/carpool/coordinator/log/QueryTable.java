@@ -472,6 +472,7 @@ public final class QueryTable {
 
     private void changeViews(Command.ChangeViews change) {
         ViewState previous = views;
+        roles = roles.withoutRestoredRights();
         long version = takeChangeVersion();
         views = views.apply(change, Math.max(version, SavedTable.BEFORE_CREATION_VERSION + 1))
                 .limitHistories(entryMicros != 0);
@@ -513,7 +514,7 @@ public final class QueryTable {
             if (viewChange != null) {
                 changeViews(viewChange);
             }
-            roles = roles.apply(change.change(), nextQueryId);
+            roles = roles.withoutRestoredRights().apply(change.change(), nextQueryId);
             if (viewChange != null) {
                 followObjects(views);
             }

@@ -109,7 +109,7 @@ public record PastRights(Rights rights, Map<String, Ownership> ownershipsById) {
         for (Period period : periods) {
             if (period.contains(version)) {
                 switch (period.fact()) {
-                    case Granted granted -> grants.add(new Grant(granted.permission(), null, 0, 0));
+                    case Granted granted -> grants.add(new Grant(granted.permission(), null, 0, 0, 0));
                     case RoleAttributes role -> rolesByName.put(role.name(), role.toRole());
                     case UserDefinition user -> usersByName.put(user.name(), user.toUser());
                     case Ownership ownership -> ownershipsById.put(ownership.objectId(), ownership);
@@ -117,7 +117,7 @@ public record PastRights(Rights rights, Map<String, Ownership> ownershipsById) {
             }
         }
         RoleDirectory directory = new RoleDirectory(
-                new RoleState(0, rolesByName, grants, Map.of(), List.of(), Map.of()),
+                new RoleState(0, rolesByName, grants, Map.of(), List.of(), Map.of(), List.of(), null),
                 0,
                 usersByName.values(),
                 Set.of());

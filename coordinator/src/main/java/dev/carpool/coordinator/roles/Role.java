@@ -1,8 +1,13 @@
 package dev.carpool.coordinator.roles;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.config.Privileges;
 import dev.carpool.core.config.User;
+import dev.carpool.transport.security.ScramVerifier;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -16,9 +21,10 @@ import org.jspecify.annotations.Nullable;
  * @param scramVerifier null if the role has no password, so that only LDAP can authenticate it
  * @param ldapGroup the distinguished name of the group whose members are members of this role
  * @param ldapEntry the distinguished name with which the role last signed in, until the directory no longer has it
- * @param serial a random number that changes whenever the attributes lose a right
+ * @param serial a random number by which revocations name the role. Earlier releases changed it whenever the attributes lost a right.
  * @param loginSerial a random number that changes whenever the role's sessions must end
  * @param revocationCount the revocations that the role has caused since an operator last altered it
+ * @param revokedVerifiers those of its latest revoked passwords, newest first
  */
 public record Role(
         String name,
@@ -32,7 +38,11 @@ public record Role(
         long serial,
         long loginSerial,
         int revocationCount,
-        long id) {
+        long id,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> revokedVerifiers) {
+    /** Bounds the time to compare a new password with the revoked ones. It is 100 verifiers with PostgreSQL's 4,096 iterations. */
+    private static final int MAX_REVOKED_ITERATION_COUNT = 409_600;
+
     /** A mutable copy of a role. */
     static final class Builder {
         final String name;
@@ -56,9 +66,23 @@ public record Role(
         long loginSerial;
         int revocationCount;
         long id;
+        List<String> revokedVerifiers = List.of();
 
         Builder(String name) {
             this.name = name;
+        }
+
+        void addRevokedVerifier(String revoked) {
+            List<String> verifiers = new ArrayList<>(revokedVerifiers);
+            verifiers.addFirst(revoked);
+            while (verifiers.stream()
+                            .mapToLong(verifier ->
+                                    Math.max(4096, ScramVerifier.parse(verifier).iterations()))
+                            .sum()
+                    > MAX_REVOKED_ITERATION_COUNT) {
+                verifiers.removeLast();
+            }
+            revokedVerifiers = List.copyOf(verifiers);
         }
 
         Role build() {
@@ -74,7 +98,8 @@ public record Role(
                     serial,
                     loginSerial,
                     revocationCount,
-                    id);
+                    id,
+                    revokedVerifiers);
         }
     }
 
@@ -91,6 +116,7 @@ public record Role(
         builder.loginSerial = loginSerial;
         builder.revocationCount = revocationCount;
         builder.id = id;
+        builder.revokedVerifiers = revokedVerifiers;
         return builder;
     }
 
@@ -109,6 +135,13 @@ public record Role(
 
     IntRanges getSiteLimit() {
         return Objects.requireNonNullElse(sites, IntRanges.ALL);
+    }
+
+    /** Returns whether the role has lost a site, its inheritance or its LDAP group since it was {@code old}. */
+    boolean isNarrowerThan(Role old) {
+        return !getSiteLimit().containsAll(old.getSiteLimit())
+                || (old.inherits && !inherits)
+                || (old.ldapGroup != null && !old.ldapGroup.equals(ldapGroup));
     }
 
     String getRevocationKey() {

@@ -42,6 +42,12 @@ public final class RoleEditor {
     private final Set<String> transferredIds = new HashSet<>();
     private final Set<String> revokedKeys = new HashSet<>();
     private final Map<Integer, Long> revokedSerialsBySlot = new HashMap<>();
+    private final Map<String, String> registerValuesByKey = new HashMap<>();
+
+    /** The present {@link RoleState#revokedGrants}. */
+    private final Map<Permission, Grant> revokedGrants = new LinkedHashMap<>();
+
+    private int addedRegisterCount;
 
     /** {@code loggedRevocations} must be no older than directory. */
     public RoleEditor(RoleDirectory directory, Revocations loggedRevocations) {
@@ -49,9 +55,11 @@ public final class RoleEditor {
         this.loggedRevocations = loggedRevocations;
         directory.getState().grants().forEach(grant -> usedSlots.set(grant.slot()));
         rolesByName = new HashMap<>(directory.getState().rolesByName());
+        directory.getState().revokedGrants().forEach(grant -> revokedGrants.put(grant.permission(), grant));
     }
 
     public RoleState.Change createChange() {
+        Set<Grant> loggedGrants = Set.copyOf(directory.getState().revokedGrants());
         return new RoleState.Change(
                 createSerial(),
                 rolesByName.values().stream()
@@ -62,7 +70,14 @@ public final class RoleEditor {
                 List.copyOf(addedGrants.values()),
                 Set.copyOf(removedPermissions),
                 null,
-                Set.copyOf(transferredIds));
+                Set.copyOf(transferredIds),
+                revokedGrants.values().stream()
+                        .filter(grant -> !loggedGrants.contains(grant))
+                        .toList(),
+                loggedGrants.stream()
+                        .filter(grant -> !grant.equals(revokedGrants.get(grant.permission())))
+                        .map(Grant::permission)
+                        .collect(Collectors.toSet()));
     }
 
     /** Like {@link #createChange}, but closes no result of a role that keeps a revoked right through another grant. */
@@ -87,12 +102,23 @@ public final class RoleEditor {
 
     /** Returns the grants, attributes and passwords that no restore may bring back. */
     public Revocations createRevocations() {
-        return Revocations.ofKeys(revokedKeys, nowMicros).union(Revocations.ofSlots(revokedSerialsBySlot));
+        return Revocations.ofKeys(revokedKeys, nowMicros)
+                .union(Revocations.ofSlots(revokedSerialsBySlot))
+                .union(loggedRevocations.createRegisterWrites(registerValuesByKey, nowMicros));
     }
 
-    /** Returns the revocations that each add an entry for ever. */
-    Set<String> getRevokedKeys() {
-        return revokedKeys;
+    /** Returns the number of entries that the changes add to the revocations for ever. */
+    int countPermanentEntries() {
+        return revokedKeys.size() + addedRegisterCount;
+    }
+
+    boolean isKeyRevoked(String key) {
+        return revokedKeys.contains(key);
+    }
+
+    /** Keeps a later grant of these permissions from counting as a repetition of a revoked one. */
+    void forgetRevokedGrants(Predicate<Permission> condition) {
+        revokedGrants.keySet().removeIf(condition);
     }
 
     /**
@@ -161,12 +187,17 @@ public final class RoleEditor {
         Role old = editRole(role.name).build();
         boolean isDefinedUser = directory.findDefinedUser(role.name).isPresent();
         boolean hasLostGroup = old.ldapGroup() != null && !old.ldapGroup().equals(role.ldapGroup);
-        if ((isDefinedUser || rolesByName.containsKey(role.name))
-                && (!role.build().getSiteLimit().containsAll(old.getSiteLimit())
-                        || (old.inherits() && !role.inherits)
-                        || hasLostGroup)) {
+        if (isDefinedUser && role.build().isNarrowerThan(old)) {
             revokedKeys.add(old.getRevocationKey());
             role.serial = createSerial();
+        } else if (!isDefinedUser && rolesByName.containsKey(role.name)) {
+            for (RoleRegister register : RoleRegister.values()) {
+                String value = register.formatValue(role.build());
+                boolean isReduced = !register.intersectValue(old, value).equals(old);
+                if (!value.equals(register.formatValue(old)) && (isReduced || hasRegister(register.getKey(old)))) {
+                    writeRegister(register.getKey(old), value);
+                }
+            }
         }
         if (isDefinedUser && old.inherits() && !role.inherits) {
             // A backup may have no attributes of this user that a revocation could name.
@@ -180,6 +211,7 @@ public final class RoleEditor {
         }
         if (old.scramVerifier() != null && !old.scramVerifier().equals(role.scramVerifier)) {
             revokedKeys.add(old.getPasswordRevocationKey());
+            role.addRevokedVerifier(old.scramVerifier());
         }
         if (role.scramVerifier != null && role.ldapEntry != null) {
             // The directory is no longer asked about the sessions that it has authenticated.
@@ -217,6 +249,9 @@ public final class RoleEditor {
             Grant grant = createGrant(permission, ownerName);
             getGrants(permission.grantee()).put(permission, grant);
             addedGrants.put(permission, grant);
+            if (grant.firstSerial() != 0) {
+                writeRegister(grant.getRegisterKey(), Grant.GRANTED);
+            }
             if (directory.getState().grants().size() + addedGrants.size() - removedPermissions.size()
                     > MAX_GRANT_COUNT) {
                 throw fail(ErrorCode.PROGRAM_LIMIT_EXCEEDED, "a cluster has at most %d grants", MAX_GRANT_COUNT);
@@ -224,13 +259,24 @@ public final class RoleEditor {
         }
     }
 
+    /** Like {@link #removeGrants}, for a REVOKE. A restore keeps the backup's grant if its permission is granted again. */
+    boolean revokeGrants(String grantee, Predicate<Permission> condition) {
+        getGrants(grantee).values().stream()
+                .filter(grant -> condition.test(grant.permission()))
+                .forEach(grant -> revokedGrants.put(grant.permission(), grant));
+        return removeGrants(grantee, condition);
+    }
+
     /** Returns whether the grantee had such a grant. The directory is read again after a restore, so its memberships need no revocation. */
-    boolean removeGrants(String grantee, Predicate<Permission> condition) {
+    private boolean removeGrants(String grantee, Predicate<Permission> condition) {
         List<Grant> removed = getGrants(grantee).values().stream()
                 .filter(grant -> condition.test(grant.permission()))
                 .toList();
         for (Grant grant : removed) {
             getGrants(grantee).remove(grant.permission());
+            if (hasRegister(grant.getRegisterKey())) {
+                writeRegister(grant.getRegisterKey(), Grant.REVOKED);
+            }
             if (addedGrants.remove(grant.permission()) == null) {
                 removedPermissions.add(grant.permission());
                 if (grant.slot() != 0) {
@@ -256,6 +302,7 @@ public final class RoleEditor {
     }
 
     public void removeAllGrants(Predicate<Permission> condition) {
+        forgetRevokedGrants(condition);
         Stream.concat(directory.getState().grants().stream().map(Grant::permission), addedGrants.keySet().stream())
                 .filter(condition)
                 .map(Permission::grantee)
@@ -265,9 +312,13 @@ public final class RoleEditor {
 
     /** Revokes grants and adds them again, so that a restore to before a change that limits them does not bring them back. */
     public void reissueGrants(Predicate<Permission> condition) {
-        for (Grant grant : directory.getState().grants()) {
+        forgetRevokedGrants(condition);
+        for (Grant grant : Stream.concat(directory.getState().grants().stream(), addedGrants.values().stream())
+                .filter(grant -> condition.test(grant.permission()))
+                .toList()) {
             Permission permission = grant.permission();
-            if (condition.test(permission) && removeGrants(permission.grantee(), permission::equals)) {
+            if (grant.equals(getGrants(permission.grantee()).get(permission))
+                    && removeGrants(permission.grantee(), permission::equals)) {
                 addGrant(permission, grant.ownerName());
             }
         }
@@ -281,6 +332,16 @@ public final class RoleEditor {
         }
     }
 
+    private boolean hasRegister(String key) {
+        return registerValuesByKey.containsKey(key)
+                || loggedRevocations.findRegisterValue(key).isPresent();
+    }
+
+    private void writeRegister(String key, String value) {
+        addedRegisterCount += hasRegister(key) ? 0 : 1;
+        registerValuesByKey.put(key, value);
+    }
+
     private Map<Permission, Grant> getGrants(String grantee) {
         return grantsByGrantee.computeIfAbsent(
                 grantee,
@@ -291,12 +352,17 @@ public final class RoleEditor {
     /** The clock also puts the serial above those that only a log from before a restore had. */
     private Grant createGrant(Permission permission, @Nullable String ownerName) {
         if (permission.privilege() == Privilege.LDAP_MEMBER) {
-            return new Grant(permission, ownerName, createSerial(), 0);
+            return new Grant(permission, ownerName, createSerial(), 0, 0);
         }
         int slot = usedSlots.nextClearBit(1);
         usedSlots.set(slot);
+        Grant revoked = revokedGrants.remove(permission);
         return new Grant(
-                permission, ownerName, Math.max(nowMicros, loggedRevocations.getRevokedSerial(slot) + 1), slot);
+                permission,
+                ownerName,
+                Math.max(nowMicros, loggedRevocations.getRevokedSerial(slot) + 1),
+                slot,
+                revoked == null ? 0 : revoked.getFirstSerial());
     }
 
     private static long createSerial() {

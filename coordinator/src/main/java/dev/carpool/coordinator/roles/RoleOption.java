@@ -1,6 +1,11 @@
 package dev.carpool.coordinator.roles;
 
 import dev.carpool.core.IntRanges;
+import dev.carpool.transport.security.Credentials;
+import dev.carpool.transport.security.ScramVerifier;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One attribute in CREATE ROLE or ALTER ROLE. A null value removes it. */
@@ -9,7 +14,21 @@ public sealed interface RoleOption {
 
     record Inherit(boolean inherits) implements RoleOption {}
 
-    record Password(@Nullable String scramVerifier) implements RoleOption {}
+    /** matchesVerifier tells whether a verifier with any salt is of this password. It is always false if the client sent only a verifier. */
+    record Password(@Nullable String scramVerifier, Predicate<String> matchesVerifier) implements RoleOption {
+        public static Password ofVerifier(@Nullable String scramVerifier) {
+            return new Password(scramVerifier, _ -> false);
+        }
+
+        /** A transaction applies its statements repeatedly, so each comparison is cached. */
+        public static Password ofPlaintext(String password) {
+            Map<String, Boolean> matchesByVerifier = new ConcurrentHashMap<>();
+            return new Password(
+                    Credentials.createVerifier(password),
+                    verifier -> matchesByVerifier.computeIfAbsent(
+                            verifier, _ -> ScramVerifier.parse(verifier).matchesPassword(password)));
+        }
+    }
 
     record Sites(@Nullable IntRanges sites) implements RoleOption {}
 

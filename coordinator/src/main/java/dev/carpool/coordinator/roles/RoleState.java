@@ -2,8 +2,8 @@ package dev.carpool.coordinator.roles;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import dev.carpool.core.Lists;
 import dev.carpool.core.config.Revocations;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param firstQueryIds by role, object or grant, the first query after it last lost a right
  * @param recentNonces those of the latest changes, by which a coordinator recognizes that its change has applied
  * @param ownerSerialsById for each object that was given away, the nonce of the change that last did so
+ * @param revokedGrants those that REVOKE has taken, as long as a new grant of their permission would give the same right
+ * @param restoredRights kept until a statement changes a role or a relation; null for none
  */
 public record RoleState(
         long version,
@@ -31,8 +33,11 @@ public record RoleState(
         List<Grant> grants,
         Map<String, Long> firstQueryIds,
         List<Long> recentNonces,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Long> ownerSerialsById) {
-    public static final RoleState INITIAL = new RoleState(0, Map.of(), List.of(), Map.of(), List.of(), Map.of());
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Long> ownerSerialsById,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<Grant> revokedGrants,
+        @Nullable RestoredRights restoredRights) {
+    public static final RoleState INITIAL =
+            new RoleState(0, Map.of(), List.of(), Map.of(), List.of(), Map.of(), List.of(), null);
     private static final int MAX_NONCE_COUNT = 1024;
 
     /**
@@ -41,6 +46,7 @@ public record RoleState(
      * @param narrowedNames the roles that lose a membership or a privilege on a source table by removedPermissions. If it is
      *     null, as in entries that predate it, these are all roles that had one of those permissions.
      * @param transferredIds the objects that get another owner
+     * @param revokedGrants added to {@link RoleState#revokedGrants}, after the removal of those with forgottenPermissions
      */
     public record Change(
             long nonce,
@@ -49,13 +55,24 @@ public record RoleState(
             List<Grant> addedGrants,
             Set<Permission> removedPermissions,
             @Nullable Set<String> narrowedNames,
-            @JsonSetter(nulls = Nulls.AS_EMPTY) Set<String> transferredIds) {
+            @JsonSetter(nulls = Nulls.AS_EMPTY) Set<String> transferredIds,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<Grant> revokedGrants,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) Set<Permission> forgottenPermissions) {
         Change(List<Role> storedRoles, Set<String> droppedNames, Set<Permission> removedPermissions) {
-            this(0, storedRoles, droppedNames, List.of(), removedPermissions, null, Set.of());
+            this(0, storedRoles, droppedNames, List.of(), removedPermissions, null, Set.of(), List.of(), Set.of());
         }
 
         Change withNarrowedNames(Set<String> names) {
-            return new Change(nonce, storedRoles, droppedNames, addedGrants, removedPermissions, names, transferredIds);
+            return new Change(
+                    nonce,
+                    storedRoles,
+                    droppedNames,
+                    addedGrants,
+                    removedPermissions,
+                    names,
+                    transferredIds,
+                    revokedGrants,
+                    forgottenPermissions);
         }
 
         public boolean isEmpty() {
@@ -63,7 +80,8 @@ public record RoleState(
                     && droppedNames.isEmpty()
                     && addedGrants.isEmpty()
                     && removedPermissions.isEmpty()
-                    && transferredIds.isEmpty();
+                    && transferredIds.isEmpty()
+                    && forgottenPermissions.isEmpty();
         }
     }
 
@@ -109,7 +127,7 @@ public record RoleState(
         roles.keySet().removeAll(change.droppedNames());
         for (Role role : change.storedRoles()) {
             Role old = roles.put(role.name(), role);
-            if (old == null ? role.serial() != 0 : old.serial() != role.serial()) {
+            if (old == null ? role.serial() != 0 : old.serial() != role.serial() || role.isNarrowerThan(old)) {
                 narrowedNames.add(role.name());
             }
             if (old == null && change.narrowedNames() != null) {
@@ -133,6 +151,8 @@ public record RoleState(
                 .forEach(name -> queryIds.put("role " + name, nextQueryId));
         Map<String, Long> ownerSerials = new HashMap<>(ownerSerialsById);
         change.transferredIds().forEach(id -> ownerSerials.put(id, change.nonce()));
+        Predicate<Permission> isDropped =
+                permission -> change.droppedNames().stream().anyMatch(permission::refersToRole);
         return new RoleState(
                 version + 1,
                 roles,
@@ -146,7 +166,16 @@ public record RoleState(
                 Stream.concat(Stream.of(change.nonce()), recentNonces.stream())
                         .limit(MAX_NONCE_COUNT)
                         .toList(),
-                ownerSerials);
+                ownerSerials,
+                Stream.concat(
+                                change.revokedGrants().stream(),
+                                revokedGrants.stream()
+                                        .filter(grant ->
+                                                !change.forgottenPermissions().contains(grant.permission())
+                                                        && !isDropped.test(grant.permission())))
+                        .limit(RoleEditor.MAX_GRANT_COUNT)
+                        .toList(),
+                restoredRights == null ? null : restoredRights.removeRights(change.droppedNames(), isDropped));
     }
 
     /**
@@ -163,7 +192,15 @@ public record RoleState(
         }
         Map<String, Long> queryIds = new HashMap<>(firstQueryIds);
         findHeirs(changedNames).forEach(name -> queryIds.put("role " + name, nextQueryId));
-        return new RoleState(version, rolesByName, grants, queryIds, recentNonces, ownerSerialsById)
+        return new RoleState(
+                        version,
+                        rolesByName,
+                        grants,
+                        queryIds,
+                        recentNonces,
+                        ownerSerialsById,
+                        revokedGrants,
+                        restoredRights)
                 .apply(
                         new Change(
                                 List.of(),
@@ -182,55 +219,42 @@ public record RoleState(
      */
     public RoleState followObjects(Set<String> existingIds, Set<String> reassignedIds, long nextQueryId) {
 
-        List<Grant> remaining = grants.stream()
-                .filter(grant -> {
-                    Permission permission = grant.permission();
-                    return (!permission.hasOwnedObject() || existingIds.contains(permission.objectId()))
-                            && !(permission.kind() == Permission.ObjectKind.VIEW
-                                    && reassignedIds.contains(permission.objectId()));
-                })
-                .toList();
+        Predicate<Permission> isEnded = permission -> (permission.hasOwnedObject()
+                        && !existingIds.contains(permission.objectId()))
+                || (permission.kind() == Permission.ObjectKind.VIEW && reassignedIds.contains(permission.objectId()));
+        List<Grant> remaining = Lists.filter(grants, grant -> !isEnded.test(grant.permission()));
+        List<Grant> remainingRevoked = Lists.filter(revokedGrants, grant -> !isEnded.test(grant.permission()));
+        RestoredRights restored = restoredRights == null ? null : restoredRights.removeRights(Set.of(), isEnded);
         if (reassignedIds.isEmpty() && remaining.size() == grants.size()) {
-            return this;
+            return withInactiveRights(remainingRevoked, restored);
         }
         Map<String, Long> queryIds = new HashMap<>(firstQueryIds);
         reassignedIds.forEach(id -> queryIds.put("object " + id, nextQueryId));
         Map<String, Long> ownerSerials = new HashMap<>(ownerSerialsById);
         ownerSerials.keySet().retainAll(existingIds);
         return new RoleState(
-                version == 0 ? 0 : version + 1, rolesByName, remaining, queryIds, recentNonces, ownerSerials);
+                version == 0 ? 0 : version + 1,
+                rolesByName,
+                remaining,
+                queryIds,
+                recentNonces,
+                ownerSerials,
+                remainingRevoked,
+                restored);
     }
 
-    /** Removes what a restored log still grants although it was revoked. A role that was narrowed or dropped loses everything. */
+    /** Gives a restored log the rights that both its backup and the lost cluster had, as far as revocations tell. */
     public RoleState applyRevocations(Revocations revocations, long nextQueryId) {
-        List<Role> storedRoles = new ArrayList<>();
-        Set<String> revokedNames = new HashSet<>();
-        for (Role role : rolesByName.values()) {
-            Role.Builder next = role.toBuilder();
-            if (role.serial() != 0 && revocations.containsKey(role.getRevocationKey())) {
-                revokedNames.add(role.name());
-                next.serial++;
-                next.canLogin = false;
-                next.ldapGroup = null;
-            }
-            if (role.canLogin() && revocations.containsKey(role.getLoginRevocationKey())) {
-                next.canLogin = false;
-                next.loginSerial++;
-            }
-            if (revocations.containsKey(role.getPasswordRevocationKey())) {
-                next.canLogin = false;
-                next.scramVerifier = null;
-            }
-            if (!next.build().equals(role)) {
-                storedRoles.add(next.build());
-            }
-        }
-        Change change = new Change(
-                storedRoles,
-                Set.of(),
-                findPermissions(grant -> grant.isRevoked(revocations)
-                        || revokedNames.stream().anyMatch(grant.permission()::refersToRole)));
-        return change.isEmpty() ? this : apply(change, nextQueryId);
+        RestoredRights.Intersection intersection =
+                Objects.requireNonNullElse(restoredRights, RestoredRights.NONE).computeIntersection(this, revocations);
+        return intersection.change().isEmpty()
+                ? this
+                : apply(intersection.change(), nextQueryId).withInactiveRights(revokedGrants, intersection.withheld());
+    }
+
+    /** Returns the state before a statement's change, after which no report of a site may return a right. */
+    public RoleState withoutRestoredRights() {
+        return restoredRights == null ? this : withInactiveRights(revokedGrants, null);
     }
 
     /** Returns the key whose revocation ends the present ownership of a view, a saved table or a schema. */
@@ -246,6 +270,13 @@ public record RoleState(
     boolean inheritsPrivileges(String name) {
         Role role = rolesByName.get(name);
         return role == null || role.inherits();
+    }
+
+    private RoleState withInactiveRights(List<Grant> revoked, @Nullable RestoredRights restored) {
+        return revoked.equals(revokedGrants) && Objects.equals(restored, restoredRights)
+                ? this
+                : new RoleState(
+                        version, rolesByName, grants, firstQueryIds, recentNonces, ownerSerialsById, revoked, restored);
     }
 
     private Set<Permission> findPermissions(Predicate<Grant> condition) {

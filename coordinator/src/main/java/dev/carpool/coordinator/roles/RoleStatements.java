@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Applies one role's statement to the roles, with PostgreSQL's checks and errors. */
 public final class RoleStatements {
@@ -44,7 +45,7 @@ public final class RoleStatements {
 
     /** Applies a change, or throws. */
     public void applyChange(RoleChange roleChange) {
-        int previousKeyCount = editor.getRevokedKeys().size();
+        int previousKeyCount = editor.countPermanentEntries();
         switch (roleChange) {
             case RoleChange.Create create -> {
                 require(rights.isOperator(), "permission denied to create role");
@@ -79,12 +80,12 @@ public final class RoleStatements {
                     checkRoleExists(name);
                     require(rights.isViewOwner(name), "permission denied to drop objects");
                     // As in PostgreSQL, only a superuser revokes what other owners have granted.
-                    editor.removeGrants(
+                    editor.revokeGrants(
                             name, permission -> rights.isOperator() && permission.kind() != ObjectKind.ROLE);
                 }
             }
         }
-        int revokedCount = editor.getRevokedKeys().size() - previousKeyCount;
+        int revokedCount = editor.countPermanentEntries() - previousKeyCount;
         if (revokedCount > 0 && !directory.isOperator(userName)) {
             Role.Builder user = editor.editRole(userName);
             user.revocationCount += revokedCount;
@@ -101,8 +102,8 @@ public final class RoleStatements {
                                 && !alter.options().isEmpty()
                                 && editor.editRole(userName).ldapEntry == null
                                 && alter.options().stream()
-                                        .allMatch(option -> option instanceof RoleOption.Password(String verifier)
-                                                && verifier != null)),
+                                        .allMatch(option -> option instanceof RoleOption.Password password
+                                                && password.scramVerifier() != null)),
                 "permission denied to alter role");
         if (directory.findDefinedUser(alter.name()).isPresent()
                 && !alter.options().stream().allMatch(RoleOption.Inherit.class::isInstance)) {
@@ -124,7 +125,7 @@ public final class RoleStatements {
             switch (option) {
                 case RoleOption.Login login -> role.canLogin = login.canLogin();
                 case RoleOption.Inherit inherit -> role.inherits = inherit.inherits();
-                case RoleOption.Password password -> role.scramVerifier = password.scramVerifier();
+                case RoleOption.Password password -> setPassword(role, password);
                 case RoleOption.Sites sites -> role.sites = sites.sites();
                 case RoleOption.LdapGroup group -> role.ldapGroup = group.distinguishedName();
                 case RoleOption.Default setting when setting.name() == null -> role.settings.clear();
@@ -132,13 +133,27 @@ public final class RoleStatements {
             }
         }
         String passwordKey = role.build().getPasswordRevocationKey();
-        if (revocations.containsKey(passwordKey) || editor.getRevokedKeys().contains(passwordKey)) {
+        if (revocations.containsKey(passwordKey) || editor.isKeyRevoked(passwordKey)) {
             throw fail(
                     ErrorCode.INVALID_PARAMETER_VALUE,
                     "the password verifier of role \"%s\" has been revoked; compute a new one",
                     role.name);
         }
         editor.storeRole(role);
+    }
+
+    /** Setting the present password again revokes nothing. */
+    private static void setPassword(Role.Builder role, RoleOption.Password password) {
+        if (role.scramVerifier != null && password.matchesVerifier().test(role.scramVerifier)) {
+            return;
+        }
+        if (role.revokedVerifiers.stream().anyMatch(password.matchesVerifier())) {
+            throw fail(
+                    ErrorCode.INVALID_PARAMETER_VALUE,
+                    "this password of role \"%s\" has been revoked; choose another one",
+                    role.name);
+        }
+        role.scramVerifier = password.scramVerifier();
     }
 
     private void dropRole(String name) {
@@ -183,7 +198,7 @@ public final class RoleStatements {
                             member,
                             roleName);
                 }
-                editor.removeGrants(
+                editor.revokeGrants(
                         member,
                         permission -> permission.equals(Permission.ofRole(member, roleName, Privilege.ADMIN))
                                 || (!change.hasAdminOption()
@@ -194,9 +209,9 @@ public final class RoleStatements {
                 throw fail(
                         ErrorCode.INVALID_GRANT_OPERATION, "role \"%s\" is a member of role \"%s\"", roleName, member);
             }
-            editor.addGrant(Permission.ofRole(member, roleName, Privilege.MEMBER), null);
+            addGrant(Permission.ofRole(member, roleName, Privilege.MEMBER), null);
             if (change.hasAdminOption()) {
-                editor.addGrant(Permission.ofRole(member, roleName, Privilege.ADMIN), null);
+                addGrant(Permission.ofRole(member, roleName, Privilege.ADMIN), null);
             }
         }
     }
@@ -218,7 +233,7 @@ public final class RoleStatements {
                 revokePrivileges(target, grantee);
             } else {
                 target.privileges()
-                        .forEach(privilege -> editor.addGrant(
+                        .forEach(privilege -> addGrant(
                                 new Permission(grantee, target.kind(), target.objectId(), target.column(), privilege),
                                 ownerName));
             }
@@ -235,7 +250,7 @@ public final class RoleStatements {
     }
 
     private void revokePrivileges(RoleChange.Target target, String grantee) {
-        boolean hadGrant = editor.removeGrants(
+        boolean hadGrant = editor.revokeGrants(
                 grantee,
                 permission -> permission.kind() == target.kind()
                         && permission.objectId().equals(target.objectId())
@@ -259,12 +274,24 @@ public final class RoleStatements {
         }
     }
 
+    /** A repeated grant adds a permanent entry, so beyond the user's limit it counts as a new grant. */
+    private void addGrant(Permission permission, @Nullable String ownerName) {
+        if (hasReachedRevocationLimit()) {
+            editor.forgetRevokedGrants(permission::equals);
+        }
+        editor.addGrant(permission, ownerName);
+    }
+
+    private boolean hasReachedRevocationLimit() {
+        return !directory.isOperator(userName)
+                && editor.editRole(userName).revocationCount >= MAX_REVOCATION_COUNT_PER_ANALYST;
+    }
+
     private void checkRevocationCount() {
-        if (!directory.isOperator(userName)
-                && editor.editRole(userName).revocationCount >= MAX_REVOCATION_COUNT_PER_ANALYST) {
+        if (hasReachedRevocationLimit()) {
             throw fail(
                     ErrorCode.PROGRAM_LIMIT_EXCEEDED,
-                    "user \"%s\" has revoked %d passwords or ownerships; an operator resets the count with ALTER ROLE",
+                    "user \"%s\" has revoked %d passwords or ownerships, or repeated as many grants; an operator resets the count with ALTER ROLE",
                     userName,
                     MAX_REVOCATION_COUNT_PER_ANALYST);
         }

@@ -18,8 +18,8 @@ import org.junit.jupiter.api.Test;
 
 class LdapRefresherTest {
     private static final List<Role> ROLES = Stream.of("ana", "ben", "cem")
-            .map(name ->
-                    new Role(name, true, true, null, null, null, "uid=" + name, Map.of(), 1, name.hashCode(), 0, 0))
+            .map(name -> new Role(
+                    name, true, true, null, null, null, "uid=" + name, Map.of(), 1, name.hashCode(), 0, 0, List.of()))
             .toList();
 
     private final Map<String, ResultCode> errorsByName = new HashMap<>();

@@ -20,11 +20,24 @@ class RoleSettingsMigrationTest {
     @CsvSource({"4, Finance", "5, finance"})
     void storedSearchPathKeepsItsMeaning(byte formatVersion, String expectedName) throws IOException {
         Role role = new Role(
-                "ana", true, true, null, null, null, null, Map.of("search_path", "Finance, $user, public"), 1, 1, 0, 1);
+                "ana",
+                true,
+                true,
+                null,
+                null,
+                null,
+                null,
+                Map.of("search_path", "Finance, $user, public"),
+                1,
+                1,
+                0,
+                1,
+                List.of());
         Command command = new Command.ChangeRoles(
                 0,
                 0,
-                new RoleState.Change(1, List.of(role), Set.of(), List.of(), Set.of(), null, Set.of()),
+                new RoleState.Change(
+                        1, List.of(role), Set.of(), List.of(), Set.of(), null, Set.of(), List.of(), Set.of()),
                 Revocations.NONE,
                 null);
         byte[] entry = LogFormat.encodeEntry(List.of(LogFormat.encodeCommand(command)));

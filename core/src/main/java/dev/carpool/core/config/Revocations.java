@@ -1,6 +1,7 @@
 package dev.carpool.core.config;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonValue;
 import dev.carpool.core.Checksums;
 import dev.carpool.core.Json;
@@ -13,15 +14,18 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable set of revoked tokens, passwords, users and grants. Nodes merge their sets by union, so none forgets a revocation.
  * Grants come and go with every rebuilt view, so they take turns in numbered slots, and the set has one entry for each slot.
+ * A right that can be reduced or granted again has a register, of which the set keeps the latest value.
  */
 public final class Revocations {
     public static final Revocations NONE = new Revocations(List.of());
@@ -31,8 +35,11 @@ public final class Revocations {
     /** No Base64 digest has a space. */
     private static final String SLOT_PREFIX = "slot ";
 
+    private static final String REGISTER_PREFIX = "register ";
+
     private final List<Entry> entries;
     private final Map<String, Long> versionsByDigest;
+    private final Map<String, Entry> registersByDigest = new HashMap<>();
     private final UUID fingerprint;
 
     /**
@@ -40,14 +47,24 @@ public final class Revocations {
      *
      * @param siteId the site of a source, which no other site needs to know; -1 for the other roles
      * @param version the version of the users that made the revocation, which is its time in microseconds. For a slot, it is the highest revoked serial.
+     * @param value that of a register; otherwise null
      */
-    public record Entry(String digest, int siteId, long version) {
+    public record Entry(
+            String digest,
+            int siteId,
+            long version,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String value) {
+        private static final Comparator<Entry> WRITE_ORDER =
+                Comparator.comparingLong(Entry::version).thenComparing(entry -> Objects.toString(entry.value));
+
         static Entry of(String digest, User user, long version) {
-            return new Entry(digest, user.role() == User.UserRole.SOURCE ? user.siteId() : ALL_SITES, version);
+            return new Entry(digest, user.role() == User.UserRole.SOURCE ? user.siteId() : ALL_SITES, version, null);
         }
 
         static Entry forAllSites(String digest, long version) {
-            return new Entry(digest, ALL_SITES, version);
+            return new Entry(digest, ALL_SITES, version, null);
         }
 
         private boolean isSlot() {
@@ -60,7 +77,12 @@ public final class Revocations {
         versionsByDigest = new HashMap<>();
         entries.forEach(entry ->
                 versionsByDigest.merge(entry.digest(), entry.version(), entry.isSlot() ? Math::max : Math::min));
+        entries.stream()
+                .filter(entry -> entry.value() != null)
+                .forEach(entry ->
+                        registersByDigest.merge(entry.digest(), entry, BinaryOperator.maxBy(Entry.WRITE_ORDER)));
         this.entries = entries.stream()
+                .filter(entry -> entry.equals(registersByDigest.getOrDefault(entry.digest(), entry)))
                 .filter(entry ->
                         !entry.isSlot() || entry.version() == versionsByDigest.getOrDefault(entry.digest(), 0L))
                 .distinct()
@@ -91,6 +113,25 @@ public final class Revocations {
         return new Revocations(serialsBySlot.entrySet().stream()
                 .map(slot -> Entry.forAllSites(SLOT_PREFIX + slot.getKey(), slot.getValue()))
                 .toList());
+    }
+
+    /** Returns the entries that replace this set's values of the given registers. Their versions are at least minVersion. */
+    public Revocations createRegisterWrites(Map<String, String> valuesByKey, long minVersion) {
+        return new Revocations(valuesByKey.entrySet().stream()
+                .map(write -> {
+                    String digest = digestRegister(write.getKey());
+                    Entry previous = registersByDigest.get(digest);
+                    long version = Math.max(minVersion, previous == null ? 0 : previous.version() + 1);
+                    return new Entry(digest, ALL_SITES, version, write.getValue());
+                })
+                .toList());
+    }
+
+    public Optional<String> findRegisterValue(String key) {
+        return registersByDigest.isEmpty()
+                ? Optional.empty()
+                : Optional.ofNullable(registersByDigest.get(digestRegister(key)))
+                        .map(Entry::value);
     }
 
     @JsonValue
@@ -162,7 +203,15 @@ public final class Revocations {
         return entries.stream()
                 .filter(entry -> entry.isSlot()
                         ? entry.version() > other.versionsByDigest.getOrDefault(entry.digest(), 0L)
-                        : !otherEntries.contains(entry));
+                        : !otherEntries.contains(entry) && !other.hasLaterWrite(entry));
+    }
+
+    private boolean hasLaterWrite(Entry entry) {
+        return Entry.WRITE_ORDER.compare(registersByDigest.getOrDefault(entry.digest(), entry), entry) > 0;
+    }
+
+    private static String digestRegister(String key) {
+        return REGISTER_PREFIX + computeDigest(key);
     }
 
     static Stream<String> digestSecrets(User user) {
@@ -176,7 +225,7 @@ public final class Revocations {
                 .map(Revocations::computeDigest);
     }
 
-    static String computeDigest(String text) {
+    public static String computeDigest(String text) {
         byte[] digest = Checksums.createSha256().digest(text.getBytes(StandardCharsets.UTF_8));
         return Base64.getEncoder().withoutPadding().encodeToString(Arrays.copyOf(digest, DIGEST_BYTES));
     }

@@ -9,7 +9,6 @@ import dev.carpool.coordinator.roles.RoleOption;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.syntax.Token;
-import dev.carpool.transport.security.Credentials;
 import dev.carpool.transport.security.ScramVerifier;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -145,10 +144,10 @@ final class RoleParser {
                     case "login" -> new RoleOption.Login(word.equals(name));
                     case "inherit" -> new RoleOption.Inherit(word.equals(name));
                     case "password" ->
-                        new RoleOption.Password(readNullableString()
+                        readNullableString()
                                 .filter(text -> !text.isEmpty())
-                                .map(RoleParser::toVerifier)
-                                .orElse(null));
+                                .map(RoleParser::parsePassword)
+                                .orElse(RoleOption.Password.ofVerifier(null));
                     case "sites" ->
                         new RoleOption.Sites(
                                 cursor.accept("all")
@@ -205,12 +204,12 @@ final class RoleParser {
     }
 
     /** As in PostgreSQL, a text in the form of a verifier is taken as one. */
-    private static String toVerifier(String password) {
+    private static RoleOption.Password parsePassword(String password) {
         if (password.matches("md5[0-9a-f]{32}")) {
             throw unsupported("an MD5 password");
         }
         if (!ScramVerifier.isWellFormed(password)) {
-            return Credentials.createVerifier(password);
+            return RoleOption.Password.ofPlaintext(password);
         }
         Matcher verifier = VERIFIER.matcher(password);
         if (!verifier.matches() || Integer.parseInt(verifier.group(1)) > MAX_SCRAM_ITERATIONS) {
@@ -219,7 +218,7 @@ final class RoleParser {
                     "the SCRAM verifier is malformed, or has more than %d iterations",
                     MAX_SCRAM_ITERATIONS);
         }
-        return password;
+        return RoleOption.Password.ofVerifier(password);
     }
 
     private void checkFirstUse(String optionName) {
