@@ -13,3 +13,5 @@
 **Cost:** Writers must send such columns. A stored catalog has no trace of the expression, so an upgraded cluster must apply its schema file once.
 
 **Test:** `SchemaParserTest.refusesOnlyTheUseOfADefaultThatIsNoConstant`, `aGeneratedColumnNeedsAValue` and `EmbeddedSchemaIT`.
+
+**Later (A2):** `cluster up` applied the whole schema file if one such default was unrecorded, including edits that nobody had asked it to apply. It now adds only those defaults to the cluster's own tables. `EmbeddedSchemaIT` checks that.

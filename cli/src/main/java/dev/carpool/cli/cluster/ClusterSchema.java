@@ -4,6 +4,7 @@ import dev.carpool.cli.cluster.ProgressWait.Pending;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.DurableFiles;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.Lists;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SchemaChange;
@@ -108,26 +109,33 @@ public final class ClusterSchema {
             CatalogSnapshot current = client.getCatalog();
             List<TableSchema> declaredTables =
                     ClusterDirectory.parseCatalog(spec).tables();
-            if (declaredTables.stream().noneMatch(table -> hasUnrecordedDefault(current, table))) {
+            List<TableSchema> tables = addDefaultErrors(current, declaredTables);
+            if (tables.equals(current.tables())) {
                 return;
             }
-            Plan plan = planChange(client, spec);
-            plan.checkDeletions(false);
-            plan.steps().forEach(step -> progress.accept("Applying the schema file: " + step));
+            SchemaChange.Result change = SchemaChange.derive(current, tables);
+            change.steps().forEach(step -> progress.accept("Applying the schema file: " + step));
+            Plan plan = new Plan(current.version(), tables, change.steps(), List.of(), List.of(), change.catalog());
             waitForSites(client, commitChange(client, plan).version());
         } catch (CarpoolException e) {
             progress.accept("Cannot compare the cluster's defaults with its schema file: " + e.getMessage());
         }
     }
 
-    private static boolean hasUnrecordedDefault(CatalogSnapshot catalog, TableSchema declared) {
-        return declared.columns().stream()
-                .filter(column -> column.defaultError() != null)
-                .flatMap(column -> catalog
-                        .findDeclaredTable(declared.declaredName())
-                        .flatMap(table -> table.findDeclaredColumn(column.declaredName()))
-                        .stream())
-                .anyMatch(column -> column.defaultValue() == null && column.defaultError() == null);
+    /** Returns the catalog's tables with the unsupported defaults of declaredTables, and with none of their other differences. */
+    private static List<TableSchema> addDefaultErrors(CatalogSnapshot catalog, List<TableSchema> declaredTables) {
+        return Lists.map(
+                catalog.tables(),
+                table -> table.withColumns(Lists.map(
+                        table.columns(),
+                        column -> declaredTables.stream()
+                                .filter(declared -> declared.declaredName().equals(table.declaredName())
+                                        && column.defaultValue() == null
+                                        && column.defaultError() == null)
+                                .flatMap(declared -> declared.findDeclaredColumn(column.declaredName()).stream())
+                                .findFirst()
+                                .map(declared -> column.withDefaultError(declared.defaultError()))
+                                .orElse(column))));
     }
 
     /** Throws if the cluster cannot get the schema of a specification. It alters nothing. */

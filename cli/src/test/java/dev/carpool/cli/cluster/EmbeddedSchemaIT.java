@@ -44,8 +44,11 @@ class EmbeddedSchemaIT {
             Path schemaFile = chain.clusterDirectory.getSchemaFile();
             Files.writeString(
                     schemaFile,
-                    Files.readString(schemaFile).replace("amount bigint", "amount bigint DEFAULT length('abc')"));
+                    Files.readString(schemaFile)
+                            .replace("amount bigint", "amount bigint DEFAULT length('abc'), draft text"));
             new ClusterSchema(chain.clusterDirectory, _ -> {}).recordUnsupportedDefaults();
+            assertThatThrownBy(() -> upsertSale(chain, Map.of("sale_id", 3, "amount", 0, "draft", "x")))
+                    .hasMessageContainingAll("status=400", "draft");
             assertThatThrownBy(() -> upsertSale(chain, Map.of("sale_id", 3)))
                     .hasMessageContainingAll("status=400", "unsupported default");
         }

@@ -68,6 +68,19 @@ public record TableSchema(
                 dateKey);
     }
 
+    public TableSchema withColumns(List<ColumnSchema> newColumns) {
+        return new TableSchema(
+                name,
+                newColumns,
+                primaryKey,
+                siteColumn,
+                declaredName,
+                droppedColumns,
+                namespace,
+                addedVersion,
+                dateKey);
+    }
+
     TableSchema withName(String newName) {
         return new TableSchema(
                 newName,
