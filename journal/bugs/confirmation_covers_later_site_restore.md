@@ -1,4 +1,4 @@
-# A confirmation covers a later restore of a site
+# A confirmation covered a later restore of a site
 
 **Found by:** reading which sites a confirmation covers.
 
@@ -6,10 +6,10 @@
 
 **Cause:** The confirmation covered each site until its first report, however late that came.
 
-**Fix:** The site compares the change time of its stamp, which a copy and `node mark-restored` set, with the time of the confirmation. A site clock that is ahead only asks for `accept` or another confirmation. The remainder is a [limit](../../docs/guarantees.md#a-restored-cluster-waits-for-confirmation).
+**What failed on the way:** The first fix compared the change time of the site's stamp with the time of the confirmation. It missed a copy that was made earlier and renamed into position, and a slow clock. Using the time of the site's first start would still have trusted its clock.
 
-**Rejected:** Covering only the sites that are connected or have started. `cluster up` asks for the confirmation while sites are still queued, and some store is nearly always offline, so one command would rarely suffice.
+**Fix:** Each restore of a site has an id, a digest of its stamp's inode and change time, which the site reports when it connects. The confirmation logs the ids that have been reported, and covers no other. No clocks are compared.
 
-**Test:** `SignedStateRestoreIT.confirmationDoesNotCoverALaterRestoreOfAnOfflineSite` and `StoreRestoreTest.clusterConfirmationCoversOnlyAnEarlierRestore`.
+**Cost:** A restored site that is offline at the confirmation needs another one, or its own `accept`. It cannot be told from one that is restored later. The command names the offline sites, after waiting until none has connected for 5 s. `cluster up` asks for the confirmation only when no site is queued, so one command suffices on one machine.
 
-**Open (A11):** A rename changes only the directory's change time, which the site's own first write replaces. `SignedStateRestoreIT.confirmationDoesNotCoverACopyThatIsLaterRenamedIntoPosition` is expected to fail.
+**Test:** `SignedStateRestoreIT.confirmationDoesNotCoverACopyThatIsLaterRenamedIntoPosition`, which failed before, and `StoreRestoreTest.clusterConfirmationCoversOnlyTheReportedRestore`.

@@ -104,11 +104,12 @@ public final class HubNode implements Node {
         LiveShards shards = new LiveShards(config.name());
         topology.subscribe(current -> shards.update(current.shards()));
         RpcHandlers handlers = new RpcHandlers();
-        components.push(new CommitIndexStore(config, topology, handlers));
+        CommitIndexStore logEvidence = components.push(new CommitIndexStore(config, topology, handlers));
         HubConnections peers = components.push(new HubConnections(config, topology));
         MemoryPool memory = MemoryPool.create(settings);
         SiteLinks links =
                 components.push(new SiteLinks(config, topology, database, memory, handlers, peers::getClient));
+        links.setLoggedCatalogId(logEvidence::awaitLoggedCatalogId);
         ObservedSiteGateway gateway = new ObservedSiteGateway(links.getGateway(), System::nanoTime);
         ReferenceStore references = gateway.observeReferences(links.getReferenceStore());
 

@@ -5,6 +5,7 @@ import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.config.ChangeId;
 import dev.carpool.core.config.NodeConfig;
+import dev.carpool.core.config.SiteRestore;
 import dev.carpool.core.config.TlsFiles;
 import dev.carpool.transport.rpc.RpcConnection;
 import dev.carpool.transport.security.SignedState;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,12 +36,17 @@ final class ChangeRelay {
         long calledAtNanos;
         boolean isRead;
         long signedVersion;
+        long restoreId;
 
         @Nullable
         CatalogSnapshot signedCatalog;
 
         SiteState(int siteId) {
             this.siteId = siteId;
+        }
+
+        SiteRestore toRestore() {
+            return new SiteRestore(siteId, restoreId);
         }
 
         void recordCall(CompletableFuture<?> call) {
@@ -101,6 +108,19 @@ final class ChangeRelay {
                 .mapToInt(state -> state.siteId));
     }
 
+    /** Returns the connected sites that have reported whether they are restored. */
+    synchronized CommitIndexStore.SiteReports getSiteReports() {
+        List<SiteState> states = statesByConnection.values().stream()
+                .filter(state -> state.isRead)
+                .toList();
+        return new CommitIndexStore.SiteReports(
+                IntRanges.from(states.stream().mapToInt(state -> state.siteId)),
+                states.stream()
+                        .filter(state -> state.restoreId != 0)
+                        .map(SiteState::toRestore)
+                        .collect(Collectors.toSet()));
+    }
+
     /** Returns the connected sites' catalogs that were newer than this hub's when they connected. */
     synchronized List<CatalogSnapshot> getSiteCatalogs() {
         return statesByConnection.values().stream()
@@ -109,16 +129,17 @@ final class ChangeRelay {
     }
 
     private CompletableFuture<?> readSite(RpcConnection connection, SiteState state) {
-        return SignedState.CHANGE
-                .findNewerValue(connection, tls, 0)
+        return SignedState.readReport(connection, tls)
                 .thenAcceptBoth(
                         SignedState.CATALOG.findNewerValue(
                                 connection, tls, catalog.getSnapshot().version()),
-                        (signed, signedCatalog) -> {
+                        (report, signedCatalog) -> {
                             synchronized (this) {
-                                signed.ifPresent(
-                                        value -> uncheckedChangesBySite.put(connection.getPeerName(), value.change()));
+                                report.signedChange()
+                                        .ifPresent(value ->
+                                                uncheckedChangesBySite.put(connection.getPeerName(), value.change()));
                                 state.signedCatalog = signedCatalog.orElse(null);
+                                state.restoreId = report.restoreId();
                                 state.isRead = true;
                             }
                         });
@@ -127,13 +148,15 @@ final class ChangeRelay {
     private CompletableFuture<?> signChange(
             RpcConnection connection, SiteState state, CommitIndexStore.Publication publication) {
         ChangeId change = publication.latestChange();
-        boolean confirmsRestore =
-                publication.confirmsSites() && publication.unreportedSites().contains(state.siteId);
+        long confirmedId = publication.confirmedRestores().contains(state.toRestore()) ? state.restoreId : 0;
         return SignedState.CHANGE
-                .exchangeValue(connection, tls, new SignedState.SiteChange(change, confirmsRestore))
+                .exchangeValue(connection, tls, new SignedState.SiteChange(change, confirmedId))
                 .thenRun(() -> {
                     synchronized (this) {
                         state.signedVersion = change.version();
+                        if (confirmedId != 0) {
+                            state.restoreId = 0;
+                        }
                     }
                 });
     }

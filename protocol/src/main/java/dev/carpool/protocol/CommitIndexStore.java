@@ -10,6 +10,7 @@ import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.NodeStateFile;
 import dev.carpool.core.config.RestoreDetector;
 import dev.carpool.core.config.SiteLink;
+import dev.carpool.core.config.SiteRestore;
 import dev.carpool.transport.PeriodicTasks;
 import dev.carpool.transport.rpc.ConnectionListener;
 import dev.carpool.transport.rpc.FindSiteCatalog;
@@ -57,6 +58,9 @@ public final class CommitIndexStore implements ConnectionListener, AutoCloseable
     /** A hub without a received topology usually belongs to a new cluster, so it waits for the first site only. */
     private final boolean isNew;
 
+    private final AtomicReference<CompletableFuture<CatalogSnapshot.Id>> nextLoggedCatalogId =
+            new AtomicReference<>(new CompletableFuture<>());
+
     private volatile boolean hasConnected;
 
     /** Set from a restored start until a leader that serves has published its change. */
@@ -98,12 +102,22 @@ public final class CommitIndexStore implements ConnectionListener, AutoCloseable
     /**
      * The log's latest change, which replaces each of coveredChanges at the hub and at its sites.
      *
+     * @param catalogId that of the log's catalog; null before the first
      * @param coveredChanges the reported changes that the log has, or has superseded
      * @param unreportedSites the sites that have not reported since a restore was confirmed
-     * @param confirmsSites whether that confirmation covers their restored data
+     * @param confirmedRestores their restores that the confirmation covers
      */
     public record Publication(
-            ChangeId latestChange, Set<ChangeId> coveredChanges, IntRanges unreportedSites, boolean confirmsSites) {}
+            ChangeId latestChange,
+            CatalogSnapshot.@Nullable Id catalogId,
+            Set<ChangeId> coveredChanges,
+            IntRanges unreportedSites,
+            Set<SiteRestore> confirmedRestores) {}
+
+    /** The sites that are connected to a hub, and their restores that await a confirmation. */
+    public record SiteReports(IntRanges connectedSites, Set<SiteRestore> restores) {
+        public static final SiteReports NONE = new SiteReports(IntRanges.EMPTY, Set.of());
+    }
 
     /**
      * The hub's marks and latest change, and its topology and catalog if they are newer than the caller's.
@@ -120,6 +134,7 @@ public final class CommitIndexStore implements ConnectionListener, AutoCloseable
             @Nullable CatalogSnapshot newerCatalog,
             Map<String, ChangeId> uncheckedChangesBySite,
             IntRanges currentSites,
+            SiteReports siteReports,
             boolean isAwaitingSites,
             boolean isRestored) {}
 
@@ -159,6 +174,10 @@ public final class CommitIndexStore implements ConnectionListener, AutoCloseable
         Publication publication = request.publication();
         if (publication != null) {
             applyPublication(publication);
+            if (publication.catalogId() != null) {
+                Objects.requireNonNull(nextLoggedCatalogId.getAndSet(new CompletableFuture<>()))
+                        .complete(publication.catalogId());
+            }
         }
         ChangeId change = getLatestChange();
         return new Reply(
@@ -170,8 +189,14 @@ public final class CommitIndexStore implements ConnectionListener, AutoCloseable
                 publication == null || publication.unreportedSites().isEmpty()
                         ? IntRanges.EMPTY
                         : changeRelay.getCurrentSites(change.version()),
+                changeRelay.getSiteReports(),
                 isAwaitingSites,
                 isRestored);
+    }
+
+    /** Returns the id of the log's catalog, as the leader next reports it. This hub's own may be one that a restore has undone. */
+    public CompletableFuture<CatalogSnapshot.Id> awaitLoggedCatalogId() {
+        return Objects.requireNonNull(nextLoggedCatalogId.get()).copy();
     }
 
     /** Reads a site's signed state. It waits for that of an unlisted site, whose connection the next listener closes. */

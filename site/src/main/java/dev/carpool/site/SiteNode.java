@@ -102,6 +102,7 @@ public final class SiteNode implements Node {
         VersionedStore store = source.getStore();
         LiveCatalog catalog = LiveCatalog.from(config.catalog());
         catalog.update(store.getCatalog());
+        catalog.addCheck(store.getLifecycle()::checkNoDrops);
         AtomicBoolean isAltering = new AtomicBoolean();
         catalog.addPreparer(next -> {
             isAltering.set(true);

@@ -55,7 +55,10 @@ final class AddedCertificates {
         return requested.withMinNotBefore(minNotBeforeByName);
     }
 
-    /** Records that the certificates of the nodes that only {@code previous} has must not serve their names again. */
+    /**
+     * Records that the certificates of the nodes that only {@code previous} has must not serve their names again.
+     * Call it before the commit, since a repeated command finds no difference. It has no effect while a node is a member.
+     */
     static void recordRemovals(ClusterDirectory directory, Topology previous, Topology current) throws IOException {
         for (String name : ClusterUpdate.computeDifference(previous, current).removed()) {
             Path tlsDirectory = directory.getNodeDirectory(name).resolve("tls");

@@ -3,6 +3,7 @@ package dev.carpool.cli.cluster;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.membership.RestoreService;
+import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.SchemaDrops;
 import dev.carpool.core.config.Role;
 import dev.carpool.core.config.SiteLink;
@@ -12,6 +13,7 @@ import dev.carpool.gateway.http.RestoreRoutes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -23,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Confirms a restored cluster with the nodes and users of a topology file. */
 public final class ClusterRestore {
+    /** Exceeds the longest backoff with which a running site connects. */
+    private static final Duration SITE_CONNECTION_TIMEOUT = Duration.ofSeconds(5);
+
     private final ClusterDirectory directory;
     private final Consumer<String> output;
 
@@ -48,7 +53,7 @@ public final class ClusterRestore {
             users.checkAccounts(spec.users());
             Path authority = directory.resolve("authority");
             RestoreRoutes.Preview preview =
-                    client.postSigned(authority, RestoreRoutes.PREVIEW_PATH, "", RestoreRoutes.Preview.class);
+                    waitForSites(client, authority, TopologyBuilder.build(spec).getSiteIds());
             Topology restored = preview.status().topology();
             Topology planned = TopologyBuilder.build(spec).planShards(restored);
             WanNamespace wan = new WanNamespace(directory);
@@ -62,6 +67,7 @@ public final class ClusterRestore {
                 return;
             }
             Topology topology = AddedCertificates.issueCertificates(directory, spec, restored, planned, true, output);
+            AddedCertificates.recordRemovals(directory, restored, topology);
             Set<String> laterNames = users.findLaterNames(preview.users());
             List<String> rotatedNames = users.confirmAccounts(
                     spec.users(),
@@ -76,7 +82,7 @@ public final class ClusterRestore {
             rotatedNames.forEach(name -> output.accept(
                     "Users: %s has new secrets in users.json. Its other ones work until cluster rotate-secrets --finish"
                             .formatted(name)));
-            AddedCertificates.recordRemovals(directory, restored, topology);
+
             // The operator may have a new token now.
             try (ClusterClient operator = new ClusterClient(directory.readClusterFile())) {
                 waitForCoordinators(operator, cluster, topology);
@@ -97,6 +103,26 @@ public final class ClusterRestore {
         }
     }
 
+    /** A confirmation covers only the restores that have been reported, so it waits while sites are still connecting. */
+    private static RestoreRoutes.Preview waitForSites(ClusterClient client, Path authority, IntRanges siteIds)
+            throws IOException, InterruptedException {
+        IntRanges pendingSites = siteIds;
+        long changedAtNanos = System.nanoTime();
+        while (true) {
+            RestoreRoutes.Preview preview =
+                    client.postSigned(authority, RestoreRoutes.PREVIEW_PATH, "", RestoreRoutes.Preview.class);
+            IntRanges connectedSites = preview.status().connectedSites();
+            if (pendingSites.intersects(connectedSites)) {
+                pendingSites = pendingSites.subtract(connectedSites);
+                changedAtNanos = System.nanoTime();
+            }
+            if (pendingSites.isEmpty() || System.nanoTime() - changedAtNanos > SITE_CONNECTION_TIMEOUT.toNanos()) {
+                return preview;
+            }
+            Thread.sleep(250);
+        }
+    }
+
     /** A schema file that still declares a dropped name shows that the restore is meant to bring it back. */
     private void checkDrops(List<String> droppedNames, ClusterSpec spec) throws IOException {
         for (String name : droppedNames) {
@@ -105,7 +131,7 @@ public final class ClusterRestore {
                                     .getSnapshot()
                                     .tables())
                             .contains(name),
-                    "A hub has a later schema that drops %s, which %s declares. To keep its values, restore the hubs too, or start them with empty data directories on the node.json of the backup, and restart the coordinators. To drop it again, remove it from that file"
+                    "A hub has a later schema that drops %s, which %s declares. To keep its values, restore the hubs too, or start them with empty data directories on the node.json of the backup, and restart the coordinators. To drop it again, remove it from that file for this command, also if that schema has added the name again"
                             .formatted(name, spec.schema()));
             output.accept("Schema: drop " + name);
         }
@@ -119,6 +145,12 @@ public final class ClusterRestore {
         status.joiningSites().intersect(planned.getSiteIds()).stream()
                 .forEach(siteId -> output.accept("Nodes: count %s, which was joining. Queries wait for it"
                         .formatted(SiteLink.getNodeName(siteId))));
+        IntRanges offlineSites = planned.getSiteIds().subtract(status.connectedSites());
+        if (!offlineSites.isEmpty()) {
+            output.accept(
+                    "Sites: site_ids=%s are offline. If one of them was restored, confirm again once it has connected"
+                            .formatted(offlineSites));
+        }
         Set<String> names = planned.getNodeNames();
         status.nodesAhead().stream()
                 .filter(name -> !names.contains(name))

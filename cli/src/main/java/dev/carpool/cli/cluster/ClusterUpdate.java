@@ -111,11 +111,12 @@ public final class ClusterUpdate {
             Topology planned = TopologyBuilder.build(spec);
             Difference difference = computeDifference(current.topology(), planned);
             checkDifference.accept(difference);
+            AddedCertificates.recordRemovals(directory, current.topology(), planned);
             MembershipStatus status = client.changeTopology(
                     current,
                     AddedCertificates.issueCertificates(directory, spec, current.topology(), planned, false, _ -> {}));
             Topology topology = status.membership().topology();
-            AddedCertificates.recordRemovals(directory, current.topology(), topology);
+
             for (String name : Topology.getNames(topology.coordinators())) {
                 Path marker = directory.getNodeDirectory(name).resolve(ClusterDirectory.BOOTSTRAP_MARKER);
                 if (!status.voters().contains(name) && !Files.exists(marker)) {

@@ -1,6 +1,7 @@
 package dev.carpool.cli.cluster;
 
 import dev.carpool.cli.cluster.ClusterSpec.Account;
+import dev.carpool.core.Lists;
 import dev.carpool.core.config.User;
 import dev.carpool.core.config.UserList;
 import dev.carpool.gateway.http.UserDefinition;
@@ -154,6 +155,11 @@ public final class ClusterUsers {
                 .toList();
         for (String name : rotatedNames) {
             users = users.replaceLostSecrets(name);
+        }
+        if (!rotatedNames.isEmpty()) {
+            // A repetition that lacked the committed secrets would rotate again, and so revoke those that the clients
+            // use.
+            JsonFiles.write(file, UserFile.read(file).withEntries(Lists.map(rotatedNames, users::getEntry)));
         }
         commitUsers(current, publisher, users, users.listVerifiers());
         return rotatedNames;

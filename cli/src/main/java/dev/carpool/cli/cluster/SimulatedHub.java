@@ -145,6 +145,7 @@ final class SimulatedHub implements AutoCloseable {
                 null,
                 Map.of(),
                 IntRanges.EMPTY,
+                CommitIndexStore.SiteReports.NONE,
                 false,
                 false);
     }

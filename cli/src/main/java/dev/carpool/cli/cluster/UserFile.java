@@ -181,6 +181,15 @@ record UserFile(int formatVersion, long usersVersion, List<Entry> users) {
                 entry -> rotateSecrets(entry, entry.verifiers().listVerifiers().getFirst()));
     }
 
+    /** Replaces the entries that have the names of the given ones. */
+    UserFile withEntries(List<Entry> entries) {
+        UserFile result = this;
+        for (Entry entry : entries) {
+            result = result.replaceEntry(entry.account().name(), _ -> entry);
+        }
+        return result;
+    }
+
     UserFile finishRotation(String name) {
         return replaceEntry(name, entry -> {
             ClusterSpec.require(

@@ -88,6 +88,13 @@ class RestoreIT extends RestoreTestBase {
     void removedSiteStaysRefusedWhenItsIdReturns() throws Exception {
         Path tlsDirectory = testing.clusterDirectory.getNodeDirectory("site-1").resolve("tls");
         copyDirectory(tlsDirectory, directory.resolve("old-tls"));
+        // No removal commits before its record is on disk.
+        Path obstacle = Files.createDirectories(
+                tlsDirectory.resolveSibling("certificate-bound.json").resolve("obstacle"));
+        assertThatThrownBy(() -> testing.membership.removeNode("site-1"))
+                .hasMessageContaining("certificate-bound.json");
+        assertThat(testing.getMembership().membership().getSites()).isEqualTo(IntRanges.of(0, 1));
+        FileUtils.deleteFully(obstacle.getParent());
         testing.membership.removeNode("site-1");
         testing.membership.addSite(1, null, null);
         testing.cluster.stopNode(getNode("site-1"));

@@ -14,7 +14,6 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores of both coordinators and hubs, after which only the sites have the later configuration. */
 class SignedStateRestoreIT extends RestoreTestBase {
@@ -111,6 +110,67 @@ class SignedStateRestoreIT extends RestoreTestBase {
     }
 
     @Test
+    void hubThatReturnsAfterTheConfirmationDoesNotRepeatADrop() throws Exception {
+        for (String name : INITIAL_NAMES) {
+            backUpNode(name);
+        }
+        Path schemaFile = testing.clusterDirectory.getSchemaFile();
+        String original = Files.readString(schemaFile);
+        Path reduced = Files.writeString(directory.resolve("next.sql"), original.replace("amount bigint,", ""));
+        new ClusterSchema(testing.clusterDirectory, _ -> {}).setSchema(reduced, Map.of(), false, true);
+        testing.cluster.stop();
+        Path hubDirectory = testing.clusterDirectory.getNodeDirectory("hub-1");
+        Path intactHub = Files.move(hubDirectory, directory.resolve("intact-hub"));
+        Files.createDirectory(hubDirectory);
+        for (String name : INITIAL_NAMES) {
+            restoreNode(name);
+        }
+        Files.writeString(schemaFile, original);
+        startUnconfirmed(INITIAL_NAMES);
+        confirmRestore(null, false);
+        assertThat(testing.querySum()).isEqualTo(1);
+
+        testing.cluster.stopNode(getNode("hub-1"));
+        Files.move(hubDirectory, directory.resolve("backup-hub-1"));
+        Files.move(intactHub, hubDirectory);
+        startUnconfirmed(CENTRAL_NAMES);
+        assertThatThrownBy(() -> confirmRestore(null, false)).hasMessageContaining("drops column sales.amount");
+
+        testing.cluster.stopNode(getNode("hub-1"));
+        testing.cluster.stopNode(getNode(COORDINATOR));
+        restoreNode("hub-1");
+        startUnconfirmed(CENTRAL_NAMES);
+        confirmRestore(null, false);
+        assertThat(testing.querySum()).isEqualTo(1);
+    }
+
+    @Test
+    void restartedSiteKeepsAColumnThatWasDroppedAndAddedAgain() throws Exception {
+        for (String name : INITIAL_NAMES) {
+            backUpNode(name);
+        }
+        Path schemaFile = testing.clusterDirectory.getSchemaFile();
+        String original = Files.readString(schemaFile);
+        for (String schemaSql : List.of(original.replace("amount bigint,", ""), original)) {
+            new ClusterSchema(testing.clusterDirectory, _ -> {})
+                    .setSchema(Files.writeString(directory.resolve("next.sql"), schemaSql), Map.of(), false, true);
+        }
+        testing.cluster.stop();
+        for (String name : List.of(COORDINATOR, "site-0", "site-1")) {
+            restoreNode(name);
+        }
+        startUnconfirmed(INITIAL_NAMES);
+
+        assertThatThrownBy(() -> confirmRestore(null, false)).hasMessageContaining("drops column sales.amount");
+
+        testing.cluster.stop();
+        restoreNode("hub-1");
+        startUnconfirmed(INITIAL_NAMES);
+        confirmRestore(null, false);
+        assertThat(testing.querySum()).isEqualTo(1);
+    }
+
+    @Test
     void siteThatWasRemovedBeforeTheBackupAndAddedAfterItReturns() throws Exception {
         testing.membership.addSite(2, testing.writeSite(2, 2), null);
         testing.membership.removeNode("site-2");
@@ -181,7 +241,6 @@ class SignedStateRestoreIT extends RestoreTestBase {
     }
 
     @Test
-    @ExpectedToFail(value = "confirmation_covers_later_site_restore", withExceptions = AssertionError.class)
     void confirmationDoesNotCoverACopyThatIsLaterRenamedIntoPosition() throws Exception {
         verifyLaterRestoreNeedsRecovery(false);
     }
@@ -206,7 +265,11 @@ class SignedStateRestoreIT extends RestoreTestBase {
             }
             assertThat(client.findUnhealthyReason(getNode("site-1")).orElse("")).contains("restored from a backup");
         }
-        testing.send(getNode("site-1"), "/v1/recovery", Map.of("mode", "accept"));
+        if (isDeclared) {
+            testing.send(getNode("site-1"), "/v1/recovery", Map.of("mode", "accept"));
+        } else {
+            confirmRestore(null, false);
+        }
         starter.join();
     }
 

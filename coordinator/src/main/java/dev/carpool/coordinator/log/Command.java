@@ -2,8 +2,10 @@ package dev.carpool.coordinator.log;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.carpool.coordinator.roles.RoleState;
 import dev.carpool.coordinator.schedule.Waits;
 import dev.carpool.core.IntRanges;
@@ -11,6 +13,7 @@ import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.config.ChangeId;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.Revocations;
+import dev.carpool.core.config.SiteRestore;
 import dev.carpool.core.config.Topology;
 import dev.carpool.core.config.User;
 import dev.carpool.core.config.UserList;
@@ -122,9 +125,16 @@ public sealed interface Command {
      *
      * @param removedSites the sites that the preview has named, and that the new topology omits
      * @param confirmedAtMicros the lost answers and commits have earlier versions; 0 in entries that predate it
+     * @param siteRestores those that the sites had reported by then. No other restore of a site is confirmed.
+     * @param catalogVersion the newest that a coordinator or hub had reported, whose drops the preview has named
      */
     record ConfirmRestore(
-            ChangeMembership change, boolean confirmsSites, IntRanges removedSites, long confirmedAtMicros)
+            ChangeMembership change,
+            boolean confirmsSites,
+            IntRanges removedSites,
+            long confirmedAtMicros,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) Set<SiteRestore> siteRestores,
+            long catalogVersion)
             implements Command {}
 
     /** Records that sites have connected in the epoch of epochVersion, and have no later catalog than the log. */

@@ -1,11 +1,16 @@
 package dev.carpool.coordinator.log;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.config.ChangeId;
 import dev.carpool.core.config.SiteLink;
+import dev.carpool.core.config.SiteRestore;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +21,9 @@ import org.jspecify.annotations.Nullable;
  * @param nonces the {@link ChangeId#nonce} of each version from epochVersion on
  * @param confirmedTerm the Raft term in which the restore was confirmed, or 0
  * @param unreportedSites the sites that have not connected since then, or have a later catalog than the log
- * @param confirmsSites whether the confirmation also covers the restored data of those sites
+ * @param confirmsSites whether an operator has confirmed the epoch's sites, which otherwise come from a hub
+ * @param confirmedRestores the restores of unreported sites that the confirmation covers
+ * @param confirmedCatalogVersion the confirmation covers the drops up to this version
  * @param epochSites the sites that any topology of this epoch has listed
  * @param removalVersionsBySite the version of each site's latest removal, or of the confirmation that left it out by name
  * @param suspensionCause the evidence of a restore that has not been confirmed; null while the cluster serves
@@ -27,13 +34,24 @@ public record RestoreState(
         long confirmedTerm,
         IntRanges unreportedSites,
         boolean confirmsSites,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Set<SiteRestore> confirmedRestores,
+        long confirmedCatalogVersion,
         IntRanges epochSites,
         Map<Integer, Long> removalVersionsBySite,
         @Nullable String suspensionCause) {
     /** Returns the state of a log that has recorded no nonce up to membershipVersion. */
     static RestoreState createInitial(long membershipVersion) {
         return new RestoreState(
-                membershipVersion, List.of(0L), 0, IntRanges.EMPTY, false, IntRanges.EMPTY, Map.of(), null);
+                membershipVersion,
+                List.of(0L),
+                0,
+                IntRanges.EMPTY,
+                false,
+                Set.of(),
+                0,
+                IntRanges.EMPTY,
+                Map.of(),
+                null);
     }
 
     /** Returns whether the change is in this epoch, or is superseded by it. */
@@ -73,6 +91,8 @@ public record RestoreState(
                 confirmedTerm,
                 unreportedSites,
                 confirmsSites,
+                confirmedRestores,
+                confirmedCatalogVersion,
                 epochSites.union(nextSites),
                 addRemovals(previousSites.subtract(nextSites), change.version()),
                 suspensionCause);
@@ -87,6 +107,8 @@ public record RestoreState(
                 term,
                 confirmation.change().sites(),
                 confirmation.confirmsSites(),
+                confirmation.siteRestores(),
+                confirmation.catalogVersion(),
                 confirmation.change().topology().getSiteIds(),
                 addRemovals(confirmation.removedSites(), change.version()),
                 null);
@@ -114,6 +136,10 @@ public record RestoreState(
                         confirmedTerm,
                         unreportedSites.subtract(report.sites()),
                         confirmsSites,
+                        confirmedRestores.stream()
+                                .filter(restore -> !report.sites().contains(restore.siteId()))
+                                .collect(Collectors.toSet()),
+                        confirmedCatalogVersion,
                         epochSites,
                         removalVersionsBySite,
                         suspensionCause);
@@ -135,6 +161,8 @@ public record RestoreState(
                         confirmedTerm,
                         unreportedSites,
                         confirmsSites,
+                        confirmedRestores,
+                        confirmedCatalogVersion,
                         epochSites,
                         removalVersionsBySite,
                         cause);

@@ -2,6 +2,7 @@ package dev.carpool.coordinator.membership;
 
 import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.log.QueryLog;
+import dev.carpool.coordinator.log.RestoreState;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
@@ -10,6 +11,7 @@ import dev.carpool.core.catalog.LiveCatalog;
 import dev.carpool.core.catalog.SchemaChange;
 import dev.carpool.core.catalog.SchemaDrops;
 import dev.carpool.core.catalog.TableSchema;
+import dev.carpool.core.config.ChangeId;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.Membership;
 import dev.carpool.protocol.HubCaller;
@@ -17,6 +19,7 @@ import dev.carpool.transport.rpc.FindSiteCatalog;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -39,6 +42,8 @@ public final class CatalogService {
     private volatile @Nullable CatalogSnapshot appliedCatalog;
 
     private volatile @Nullable String writeFailure;
+
+    private volatile CatalogSnapshot.@Nullable Id loggedId;
 
     private final QueryLog log;
     private final LiveTopology topology;
@@ -195,6 +200,11 @@ public final class CatalogService {
         return Math.max(catalog.getSnapshot().version(), hubCatalog == null ? 0 : hubCatalog.version());
     }
 
+    /** Returns the id of the logged catalog that this node has applied. */
+    CatalogSnapshot.@Nullable Id getLoggedId() {
+        return loggedId;
+    }
+
     void addHubCatalog(CatalogSnapshot received) {
         newestHubCatalog.updateAndGet(
                 newest -> newest == null || received.version() > newest.version() ? received : newest);
@@ -207,12 +217,13 @@ public final class CatalogService {
                 .filter(newest -> newest.version() > logged.version() && newest.descendsFrom(logged.computeId()));
     }
 
-    /** Names the tables and columns that the log has, and that are missing from a hub's later catalog. */
-    List<String> listLostDrops() {
+    /** Names the tables and columns of the log that a hub's later catalog has dropped, and with includesReusedNames also those that it has added again. */
+    List<String> listLostDrops(boolean includesReusedNames) {
         CatalogSnapshot logged = log.getTable().findCatalog().orElse(catalog.getSnapshot());
         return findLostCatalog()
                 .map(later -> SchemaDrops.listDrops(logged.tables(), later).stream()
-                        .filter(name -> !SchemaDrops.listNames(later.tables()).contains(name))
+                        .filter(name -> includesReusedNames
+                                || !SchemaDrops.listNames(later.tables()).contains(name))
                         .toList())
                 .orElse(List.of());
     }
@@ -222,9 +233,25 @@ public final class CatalogService {
         boolean isMissing = applyLoggedCatalog().isEmpty();
         if (isLeader && pendingCommit.isDone()) {
             findLostCatalog()
-                    .or(() -> isMissing ? Optional.of(catalog.getSnapshot()) : Optional.empty())
-                    .ifPresent(next -> pendingCommit = log.append(new Command.ChangeCatalog(next)));
+                    .map(this::createLostCatalogCommand)
+                    .or(() -> isMissing
+                            ? Optional.of(new Command.ChangeCatalog(catalog.getSnapshot()))
+                            : Optional.empty())
+                    .ifPresent(command -> pendingCommit = log.append(command));
         }
+    }
+
+    /** A hub that missed a confirmation may have the very drop that the restore has undone, so that needs another confirmation. */
+    private Command createLostCatalogCommand(CatalogSnapshot lost) {
+        RestoreState state = log.getTable().getRestoreState();
+        return state.confirmsSites()
+                        && lost.hasDropAfter(Math.max(
+                                state.confirmedCatalogVersion(),
+                                catalog.getSnapshot().version()))
+                ? new Command.ReportChange(
+                        "A hub with catalog_version=" + lost.version(),
+                        new ChangeId(state.toLatestChange().version() + 1, 0))
+                : new Command.ChangeCatalog(lost);
     }
 
     /** The lock keeps a caller that has read an older version from replacing a newer one. */
@@ -235,6 +262,9 @@ public final class CatalogService {
         } catch (CarpoolException e) {
             writeFailure = e.getCode() == ErrorCode.IO_ERROR ? e.getMessage() : writeFailure;
             throw e;
+        }
+        if (!Objects.equals(appliedCatalog, logged.orElse(null))) {
+            loggedId = logged.map(CatalogSnapshot::computeId).orElse(null);
         }
         appliedCatalog = logged.orElse(null);
         return logged;

@@ -112,7 +112,9 @@ public final class MembershipService implements AutoCloseable {
                 marks,
                 topology.getAppliedVersion(),
                 catalog.getNewestVersion(),
-                isPublishing ? evidence.createPublication(log.getTable().getRestoreState()) : null);
+                isPublishing
+                        ? evidence.createPublication(log.getTable().getRestoreState(), catalog.getLoggedId())
+                        : null);
     }
 
     /** Records a hub's newer topology and catalog, and the changes that it and its sites have stored. */

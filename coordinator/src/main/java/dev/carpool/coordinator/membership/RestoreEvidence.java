@@ -3,12 +3,15 @@ package dev.carpool.coordinator.membership;
 import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.log.RestoreState;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.config.ChangeId;
 import dev.carpool.core.config.LiveTopology;
+import dev.carpool.core.config.SiteRestore;
 import dev.carpool.protocol.CommitIndexStore;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -82,6 +85,19 @@ final class RestoreEvidence {
                 .intersect(state.unreportedSites());
     }
 
+    IntRanges getConnectedSites() {
+        return IntRanges.unionAll(repliesByHub.values().stream()
+                .map(reply -> reply.siteReports().connectedSites())
+                .toList());
+    }
+
+    /** Returns the restores that the connected sites have reported. */
+    Set<SiteRestore> getSiteRestores() {
+        return repliesByHub.values().stream()
+                .flatMap(reply -> reply.siteReports().restores().stream())
+                .collect(Collectors.toSet());
+    }
+
     /** Returns the newest membership version of a hub that was not restored, unless a site shows that it is outdated. */
     OptionalLong findIntactHubVersion(RestoreState state) {
         long newestVersion = getNewestVersion();
@@ -103,15 +119,16 @@ final class RestoreEvidence {
                 .orElseThrow();
     }
 
-    CommitIndexStore.Publication createPublication(RestoreState state) {
+    CommitIndexStore.Publication createPublication(RestoreState state, CatalogSnapshot.@Nullable Id catalogId) {
         return new CommitIndexStore.Publication(
                 state.toLatestChange(),
+                catalogId,
                 streamChanges()
                         .filter(state::coversReport)
                         .map(Command.ReportChange::change)
                         .collect(Collectors.toSet()),
                 state.unreportedSites(),
-                state.confirmsSites());
+                state.confirmedRestores());
     }
 
     private Stream<Command.ReportChange> streamChanges() {

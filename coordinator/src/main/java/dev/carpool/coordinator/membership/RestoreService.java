@@ -16,6 +16,7 @@ import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,7 @@ public final class RestoreService {
      * @param reason why it does not serve; null if it has detected no restore
      * @param topology the newest nodes that a coordinator or hub has
      * @param joiningSites those of its sites that snapshots do not cover
+     * @param connectedSites the sites whose restores a confirmation would cover
      * @param nodesAhead the nodes that have a change which the log lacks
      * @param droppedNames the tables and columns of the log that a hub's later catalog drops
      */
@@ -40,6 +42,7 @@ public final class RestoreService {
             @Nullable String reason,
             Topology topology,
             IntRanges joiningSites,
+            IntRanges connectedSites,
             SortedSet<String> nodesAhead,
             List<String> droppedNames) {
         /** Returns the sites of the topology and of nodesAhead. */
@@ -83,8 +86,10 @@ public final class RestoreService {
                 log.findRestoreReason().orElse(null),
                 newest.topology(),
                 newest.joiningSites(),
+                evidence.getConnectedSites(),
                 nodesAhead,
-                catalog.listLostDrops());
+                // Only a restored site can still have the earlier values of a name that was added again.
+                catalog.listLostDrops(!evidence.getSiteRestores().isEmpty()));
     }
 
     /**
@@ -152,7 +157,13 @@ public final class RestoreService {
                 current.map(logged -> logged.getCoordinatorsOutside(requested)).orElse(List.of());
         Command.ChangeMembership change = new Command.ChangeMembership(
                 current.map(Membership::version).orElse(0L), minVersion, requested, leaving, sites);
-        log.commit(new Command.ConfirmRestore(change, confirmsSites, removedSites, clock.millis() * 1000));
+        log.commit(new Command.ConfirmRestore(
+                change,
+                confirmsSites,
+                removedSites,
+                clock.millis() * 1000,
+                confirmsSites ? evidence.getSiteRestores() : Set.of(),
+                catalog.getNewestVersion()));
         RestoreState result = log.getTable().getRestoreState();
         if (result.nonces().getFirst() != change.nonce()) {
             throw new CarpoolException(

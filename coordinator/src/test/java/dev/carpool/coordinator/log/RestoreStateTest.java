@@ -11,6 +11,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -32,8 +33,12 @@ final class RestoreStateTest {
             throws IOException {
         table.apply(createChange(1, IntRanges.of(0, 1, 2)), 1);
         table.apply(createChange(2, IntRanges.of(0, 2)), 1);
-        table.apply(new Command.ConfirmRestore(createChange(100, IntRanges.of(0)), true, IntRanges.of(3), 0), 2);
-        table.apply(new Command.ConfirmRestore(createChange(200, IntRanges.of(0)), true, IntRanges.EMPTY, 0), 2);
+        table.apply(
+                new Command.ConfirmRestore(createChange(100, IntRanges.of(0)), true, IntRanges.of(3), 0, Set.of(), 0),
+                2);
+        table.apply(
+                new Command.ConfirmRestore(createChange(200, IntRanges.of(0)), true, IntRanges.EMPTY, 0, Set.of(), 0),
+                2);
         table.apply(createChange(201, IntRanges.of(0, 4)), 2);
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         LogFormat.writeSnapshot(table.createSnapshot(), output);

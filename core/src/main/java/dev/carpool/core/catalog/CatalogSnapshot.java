@@ -97,6 +97,11 @@ public record CatalogSnapshot(
                 dropVersions);
     }
 
+    /** Returns whether a version above earlierVersion has dropped a table or column. */
+    public boolean hasDropAfter(long earlierVersion) {
+        return dropVersions.values().stream().anyMatch(dropVersion -> dropVersion > earlierVersion);
+    }
+
     /** Returns whether an earlier table with the same declared name was dropped before {@code table} was added. */
     public boolean isAddedAgain(TableSchema table) {
         return droppedTables.stream()

@@ -77,6 +77,11 @@ public final class LiveCatalog implements Catalog {
         preparers.add(preparer);
     }
 
+    /** Registers a check that can refuse a new catalog before it is saved. */
+    public synchronized void addCheck(Consumer<CatalogSnapshot> check) {
+        preparers.addFirst(check);
+    }
+
     /** Switches to a catalog if it is newer than the current one. */
     public synchronized void update(CatalogSnapshot received) {
         if (received.version() > current.version()) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.DurableFiles;
+import dev.carpool.core.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -12,7 +13,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
-import java.time.Instant;
+import java.util.Map;
 import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,10 +49,12 @@ public final class RestoreDetector {
         }
     }
 
-    /** Returns when the stamp of a restored state was copied or declared, on this machine's clock. A later chown raises it. */
-    public synchronized Instant readRestoreTime() {
+    /** Returns a number other than 0 that differs for each copy or declaration of the stamp, and survives a restart. */
+    public synchronized long readRestoreId() {
         try {
-            return ((FileTime) Files.getAttribute(stampFile, "unix:ctime")).toInstant();
+            Map<String, Object> attributes = Files.readAttributes(stampFile, "unix:ctime,ino");
+            return Json.computeDigest(attributes.get("ctime") + " " + attributes.get("ino"))
+                    .getLeastSignificantBits();
         } catch (IOException e) {
             throw DurableFiles.translate(e, stampFile);
         }

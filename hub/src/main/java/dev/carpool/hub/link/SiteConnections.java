@@ -45,6 +45,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -77,6 +79,9 @@ final class SiteConnections implements ConnectionListener {
     private final IntFunction<SiteChannel> createChannel;
     private final Map<Integer, StatisticsRequest> statisticsRequests = new ConcurrentHashMap<>();
     private volatile Map<Integer, Map<String, TableStatistics>> statistics = Map.of();
+
+    /** Null in a hub without coordinators. */
+    private volatile @Nullable Supplier<CompletableFuture<CatalogSnapshot.Id>> loggedCatalogId;
 
     /** A site's confirmation of a version, on this hub's clock. */
     record ConfirmedReport(long incarnation, long completeAtNanos, ChangeReport report) {}
@@ -295,6 +300,29 @@ final class SiteConnections implements ConnectionListener {
         return Optional.ofNullable(siteIdsByName.get(connection.getPeerName())).map(channels::get);
     }
 
+    void setLoggedCatalogId(Supplier<CompletableFuture<CatalogSnapshot.Id>> supplier) {
+        loggedCatalogId = supplier;
+    }
+
+    /** A site deletes dropped values at once, so it gets a drop only if the leader's log has it now. */
+    private CompletableFuture<?> checkDrops(CatalogSnapshot snapshot, long siteVersion) {
+        Supplier<CompletableFuture<CatalogSnapshot.Id>> supplier = loggedCatalogId;
+        if (supplier == null || !snapshot.hasDropAfter(siteVersion)) {
+            return CompletableFuture.completedFuture(true);
+        }
+        CatalogSnapshot.Id id = snapshot.computeId();
+        return supplier.get()
+                .orTimeout(HANDSHAKE_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+                .thenAccept(loggedId -> {
+                    if (!loggedId.equals(id)) {
+                        throw new CarpoolException(
+                                ErrorCode.CANNOT_CONNECT_NOW,
+                                "catalog_version=%d drops a table or column, and is not the query log's catalog"
+                                        .formatted(id.version()));
+                    }
+                });
+    }
+
     /** Retries while the connection is open, since a site refuses the handshake until it can serve reads. */
     private void performHandshake(int siteId, RpcConnection connection, Duration backoff) {
         HighWaterMarkExchange.Evidence evidence = markExchange.collectEvidence(siteId);
@@ -305,7 +333,9 @@ final class SiteConnections implements ConnectionListener {
                     .call(LinkProtocol.VERIFY_HISTORY, handshake, HANDSHAKE_TIMEOUT)
                     .join();
             CatalogSnapshot snapshot = catalog.getSnapshot();
-            PublishCatalog.send(connection, snapshot, HANDSHAKE_TIMEOUT).join();
+            PublishCatalog.send(
+                            connection, snapshot, HANDSHAKE_TIMEOUT, siteVersion -> checkDrops(snapshot, siteVersion))
+                    .join();
             var _ = SignedState.CATALOG.exchangeValue(connection, tls, snapshot);
             reply = connection
                     .call(LinkProtocol.HANDSHAKE, handshake, HANDSHAKE_TIMEOUT)

@@ -1,5 +1,6 @@
 package dev.carpool.hub.link;
 
+import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.SiteLink;
@@ -14,11 +15,13 @@ import dev.carpool.transport.rpc.RpcCaller;
 import dev.carpool.transport.rpc.RpcHandlers;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -120,6 +123,11 @@ public final class SiteLinks implements AutoCloseable {
 
     public ReferenceStore getReferenceStore() {
         return references;
+    }
+
+    /** Sets the source of the id of the query log's catalog. Call it before the hub listens. */
+    public void setLoggedCatalogId(Supplier<CompletableFuture<CatalogSnapshot.Id>> supplier) {
+        sites.setLoggedCatalogId(supplier);
     }
 
     @Override

@@ -29,7 +29,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -479,7 +478,10 @@ class ReferenceStoreTest {
     private void startHubsAndSource() {
         List.of(0, 1, 2).forEach(cluster::startHub);
         cluster.startSite(0);
-        cluster.getSite(0).store().getLifecycle().confirmRestore(Instant.MAX);
+        cluster.getSite(0)
+                .store()
+                .getLifecycle()
+                .confirmRestore(cluster.getSite(0).store().getLifecycle().getRestoreId());
         waitUntil(() -> cluster.getGateway(0).getConnectedSites().containsAll(IntRanges.of(0, 1)));
     }
 

@@ -76,7 +76,8 @@ public final class HubLinks implements AutoCloseable {
         catalog = LiveCatalog.from(config.catalog());
         PublishCatalog.register(handlers, catalog);
         SiteUsers.register(handlers, config, users);
-        SignedState.register(handlers, config, store.getLifecycle()::confirmRestore);
+        SignedState.register(
+                handlers, config, store.getLifecycle()::getRestoreId, store.getLifecycle()::confirmRestore);
         RpcOptions options = RpcOptions.of(config).withLinkLimits(topology).withByteListener(new LedgerListener());
         dialer = new HubDialer(
                 () -> getDialedHubs(config), hub -> RpcClient.start(hub, options, handlers), this::isHubIdle);

@@ -21,7 +21,6 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -146,7 +145,9 @@ class SiteSegmentsTest {
         copyStore(backup, directory);
 
         site = new TestingScanSite(directory);
-        site.getStore().getLifecycle().confirmRestore(Instant.now().plusSeconds(60));
+        site.getStore()
+                .getLifecycle()
+                .confirmRestore(site.getStore().getLifecycle().getRestoreId());
         long version = site.commitChanges(20);
         site.runMaintenance();
 

@@ -1,7 +1,6 @@
 package dev.carpool.storage.version;
 
 import dev.carpool.core.config.RestoreDetector;
-import java.time.Instant;
 import java.util.Optional;
 
 /**
@@ -12,6 +11,7 @@ final class RestoreGuard {
     private final int siteId;
     private final RestoreDetector markerDetector;
     private final RestoreDetector dataDetector;
+    private final long restoreId;
     private volatile boolean isRestored;
 
     RestoreGuard(StoreOptions options, StoreState state, StoreMarker.Mark mark) {
@@ -27,14 +27,15 @@ final class RestoreGuard {
             // A marker that this store creates must not vouch for it after a restart.
             markerDetector.markRestored();
         }
+        restoreId = isRestored ? markerDetector.readRestoreId() : 0;
     }
 
     boolean isRestored() {
         return isRestored;
     }
 
-    boolean wasRestoredBefore(Instant time) {
-        return isRestored && markerDetector.readRestoreTime().isBefore(time);
+    long getRestoreId() {
+        return isRestored ? restoreId : 0;
     }
 
     Optional<String> findUnavailableReason() {

@@ -6,7 +6,6 @@ import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.SchemaDrops;
 import dev.carpool.storage.Database;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +83,9 @@ public final class StoreLifecycle {
                 restoreGuard.confirmState();
                 writer.startProvisionalImport(loader, options.catalog().getSnapshot());
             }
-            prepareTables(options.catalog().getSnapshot());
+            if (listUnconfirmedDrops(options.catalog().getSnapshot()).isEmpty()) {
+                prepareTables(options.catalog().getSnapshot());
+            }
         }
         if (!options.hasHubs()) {
             verifier.confirmImport();
@@ -101,17 +102,14 @@ public final class StoreLifecycle {
             if (writer.hasUnreplayedCommits()) {
                 health.checkAvailable();
             }
-            if (restoreGuard.isRestored() && tables.getState().isLoaded() && !writer.isFenced()) {
-                checkNoDrops(catalog);
-            }
+            checkNoDrops(catalog);
             prepareTables(catalog);
         }
     }
 
-    /** The restore may be meant to undo a drop, which a hub that was not restored would otherwise repeat. */
-    private void checkNoDrops(CatalogSnapshot catalog) {
-        List<String> drops =
-                SchemaDrops.listDrops(options.withCatalog(tables.getCatalog()).getTables(), catalog);
+    /** Throws if a restored store would lose values. Its restore may be meant to undo the drop, which an intact hub would repeat. */
+    public void checkNoDrops(CatalogSnapshot catalog) {
+        List<String> drops = listUnconfirmedDrops(catalog);
         if (!drops.isEmpty()) {
             throw new CarpoolException(
                     ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -120,16 +118,34 @@ public final class StoreLifecycle {
         }
     }
 
+    private List<String> listUnconfirmedDrops(CatalogSnapshot catalog) {
+        return restoreGuard.isRestored()
+                        && tables.getState().isLoaded()
+                        && catalog.version() > tables.getCatalog().version()
+                ? SchemaDrops.listDrops(options.withCatalog(tables.getCatalog()).getTables(), catalog)
+                : List.of();
+    }
+
+    private CatalogSnapshot getNewestCatalog() {
+        CatalogSnapshot configured = options.catalog().getSnapshot();
+        return configured.version() > tables.getCatalog().version() ? configured : tables.getCatalog();
+    }
+
     /** Returns a public description of each added table whose file the embedded source has refused. */
     public List<String> findImportFailures() {
         return addedTables.findFailures();
     }
 
-    /** Lets a restored store serve its history, if its restore precedes an operator's confirmation of the cluster's. A fence remains. */
-    public synchronized void confirmRestore(Instant confirmationTime) {
-        if (restoreGuard.wasRestoredBefore(confirmationTime) && !writer.isFenced()) {
+    /** Returns the id of the restore that awaits a confirmation, or 0. */
+    public long getRestoreId() {
+        return restoreGuard.getRestoreId();
+    }
+
+    /** Lets the store serve its history if restoreId, which an operator has confirmed, is its present restore. A fence remains. */
+    public synchronized void confirmRestore(long restoreId) {
+        if (restoreId != 0 && restoreId == getRestoreId() && !writer.isFenced()) {
             restoreGuard.confirmState();
-            prepareTables(tables.getCatalog());
+            prepareTables(getNewestCatalog());
         }
     }
 
@@ -145,9 +161,7 @@ public final class StoreLifecycle {
      * @param additionLoader supplies the added tables that a store which keeps its rows has not imported
      */
     public synchronized void recover(@Nullable TableLoader replacementLoader, TableLoader additionLoader) {
-        CatalogSnapshot configured = options.catalog().getSnapshot();
-        CatalogSnapshot catalog =
-                configured.version() > tables.getCatalog().version() ? configured : tables.getCatalog();
+        CatalogSnapshot catalog = getNewestCatalog();
         // The lock keeps a hub from confirming a provisional store, and so admitting commits, after the check.
         writer.runLocked(() -> {
             checkRecoverable(replacementLoader);

@@ -4,12 +4,14 @@ import static dev.carpool.storage.version.TestingStore.upsertSale;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.carpool.core.catalog.CatalogSnapshot;
+import dev.carpool.core.catalog.SchemaChange;
 import dev.carpool.core.config.RestoreDetector;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
+import java.util.List;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -85,24 +87,50 @@ class StoreRestoreTest {
         restoreFiles();
         site.open();
         site.store.getVerifier().verifyCommit(site.store.getIncarnation(), isLossKnown ? lostVersion : keptVersion);
-        site.store.getLifecycle().confirmRestore(Instant.MAX);
+        site.store.getLifecycle().confirmRestore(site.store.getLifecycle().getRestoreId());
         site.restart();
 
         assertThat(site.store.getHealth().findUnavailableReason().isPresent()).isEqualTo(isLossKnown);
     }
 
     @Test
-    void clusterConfirmationCoversOnlyAnEarlierRestore() throws IOException {
+    void clusterConfirmationCoversOnlyTheReportedRestore() throws IOException {
         restoreFiles();
-        Instant restoreTime = new RestoreDetector(site.markerFile).readRestoreTime();
         site.open();
+        long earlierId = site.store.getLifecycle().getRestoreId();
+        site.close();
+        new RestoreDetector(site.markerFile).confirmState();
+        new RestoreDetector(site.markerFile).markRestored();
+        site.open();
+        long restoreId = site.store.getLifecycle().getRestoreId();
         site.restart();
 
-        site.store.getLifecycle().confirmRestore(restoreTime.minusMillis(1));
+        site.store.getLifecycle().confirmRestore(0);
+        site.store.getLifecycle().confirmRestore(earlierId);
         assertThatThrownBy(() -> commitSale(2)).hasMessageContaining("restored from a backup");
 
-        site.store.getLifecycle().confirmRestore(restoreTime.plusMillis(1));
+        site.store.getLifecycle().confirmRestore(restoreId);
         assertThat(site.readRows("sales", commitSale(2))).hasSize(2);
+    }
+
+    @Test
+    void restoredStoreRefusesADropAlsoWhenItIsFenced() throws IOException {
+        long lostVersion = commitSale(2);
+        restoreFiles();
+        site.open();
+        site.store.getVerifier().verifyCommit(site.store.getIncarnation(), lostVersion);
+        CatalogSnapshot catalog = TestingStore.CATALOG.getSnapshot();
+        CatalogSnapshot withoutSales =
+                SchemaChange.derive(catalog, List.of(catalog.getTable("notes"))).catalog();
+
+        assertThatThrownBy(() -> site.store.getLifecycle().changeCatalog(withoutSales))
+                .hasMessageContaining("keeps table sales");
+        site.close();
+        site = new TestingStore(directory, TableLoader.EMPTY, 7, withoutSales);
+        assertThat(site.store.getCatalog()).isEqualTo(catalog);
+
+        site.store.getLifecycle().recover(null);
+        assertThat(site.store.getCatalog()).isEqualTo(withoutSales);
     }
 
     @Test

@@ -10,6 +10,7 @@ import dev.carpool.transport.rpc.RpcHandlers;
 import dev.carpool.transport.rpc.RpcMethod;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,11 +29,19 @@ public record PublishCatalog(
 
     /** Completes once the peer has {@code catalog} or a descendant. Fails if the peer's catalog is unrelated. */
     public static CompletableFuture<Reply> send(RpcCaller peer, CatalogSnapshot catalog, Duration timeout) {
+        return send(peer, catalog, timeout, _ -> CompletableFuture.completedFuture(true));
+    }
+
+    /** checkUpdate gets the version of a peer that lacks catalog, and must complete before that is sent. */
+    public static CompletableFuture<Reply> send(
+            RpcCaller peer, CatalogSnapshot catalog, Duration timeout, LongFunction<CompletableFuture<?>> checkUpdate) {
         CatalogSnapshot.Id id = catalog.computeId();
         return peer.call(METHOD, new PublishCatalog(id, null), timeout)
                 .thenCompose(reply -> reply.version() >= id.version()
                         ? CompletableFuture.completedFuture(reply)
-                        : peer.call(METHOD, new PublishCatalog(id, catalog), timeout));
+                        : checkUpdate
+                                .apply(reply.version())
+                                .thenCompose(_ -> peer.call(METHOD, new PublishCatalog(id, catalog), timeout)));
     }
 
     /** Makes a node check the catalogs that it receives, and switch to a newer one. */

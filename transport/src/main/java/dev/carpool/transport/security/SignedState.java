@@ -1,5 +1,6 @@
 package dev.carpool.transport.security;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.catalog.CatalogSnapshot;
@@ -16,14 +17,14 @@ import dev.carpool.transport.rpc.RpcHandlers;
 import dev.carpool.transport.rpc.RpcMethod;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,8 +51,12 @@ public final class SignedState<T> {
     private final Class<T> type;
     private final ToLongFunction<T> versionFunction;
 
-    /** The log's latest change, and whether an operator's confirmation of a restore covers this site's data. */
-    public record SiteChange(ChangeId change, boolean confirmsRestore) {}
+    /** The log's latest change, and the id of the site's restore that an operator has confirmed, or 0. */
+    @JsonIgnoreProperties("confirms_restore")
+    public record SiteChange(ChangeId change, long confirmedRestoreId) {}
+
+    /** A site's signed change, and the id of its restore that awaits a confirmation, or 0. */
+    public record SiteReport(Optional<SiteChange> signedChange, long restoreId) {}
 
     record ReadRequest(String kind, long version) {}
 
@@ -60,7 +65,7 @@ public final class SignedState<T> {
      *
      * @param issuer the authority of the signer's certificate; empty for version 0
      */
-    record ReadReply(long version, String issuer, @Nullable SignedDocument document) {}
+    record ReadReply(long version, String issuer, @Nullable SignedDocument document, long restoreId) {}
 
     record SignRequest(String kind, SignedDocument document) {}
 
@@ -70,25 +75,27 @@ public final class SignedState<T> {
         this.versionFunction = versionFunction;
     }
 
-    /** Makes a site store and return the signed versions of its configuration. confirmRestore gets the time of a confirming change before that is stored. */
-    public static void register(RpcHandlers handlers, NodeConfig config, Consumer<Instant> confirmRestore) {
+    /** Makes a site store and return the signed versions of its configuration. confirmRestore gets the confirmedRestoreId of a change before that is stored. */
+    public static void register(
+            RpcHandlers handlers, NodeConfig config, LongSupplier getRestoreId, LongConsumer confirmRestore) {
         Map<String, SignedState<?>.SiteCopy> copiesByKind = new HashMap<>();
 
         copiesByKind.put(CATALOG.kind, CATALOG.new SiteCopy(config, _ -> {}));
-        copiesByKind.put(CHANGE.kind, CHANGE.new SiteCopy(config, value -> {
-            if (value.confirmsRestore()) {
-                // An epoch's versions count from the time of its confirmation.
-                confirmRestore.accept(Instant.EPOCH.plus(value.change().version(), ChronoUnit.MICROS));
-            }
-        }));
+        copiesByKind.put(
+                CHANGE.kind, CHANGE.new SiteCopy(config, value -> confirmRestore.accept(value.confirmedRestoreId())));
         handlers.register(
                         READ,
                         (request, _) -> Objects.requireNonNull(copiesByKind.get(request.kind()))
-                                .readDocument(request.version()))
+                                .readDocument(request.version(), getRestoreId.getAsLong()))
                 .register(SIGN, (request, _) -> {
                     Objects.requireNonNull(copiesByKind.get(request.kind())).storeDocument(request.document());
                     return Empty.INSTANCE;
                 });
+    }
+
+    public static CompletableFuture<SiteReport> readReport(RpcCaller site, TlsFiles tls) {
+        return site.call(READ, new ReadRequest(CHANGE.kind, 0), TIMEOUT)
+                .thenApply(reply -> new SiteReport(CHANGE.decodeReply(site, tls, reply, 0), reply.restoreId()));
     }
 
     /** Returns the site's value if it is above version, and a hub has signed it for that site. */
@@ -146,18 +153,22 @@ public final class SignedState<T> {
         }
 
         /** A damaged file or a retired authority gives version 0, for which the hub signs again. */
-        synchronized ReadReply readDocument(long callerVersion) {
+        synchronized ReadReply readDocument(long callerVersion, long restoreId) {
             SignedDocument stored = file.readIfIntact().orElse(null);
             long version = stored == null ? 0 : getSignedVersion(stored);
             return stored == null || version == 0
-                    ? new ReadReply(0, "", null)
-                    : new ReadReply(version, stored.signature().getIssuer(), version > callerVersion ? stored : null);
+                    ? new ReadReply(0, "", null, restoreId)
+                    : new ReadReply(
+                            version,
+                            stored.signature().getIssuer(),
+                            version > callerVersion ? stored : null,
+                            restoreId);
         }
 
         /** Ignores a version that another hub has replaced meanwhile. */
         synchronized void storeDocument(SignedDocument document) {
             try {
-                if (getSignedVersion(document) >= Math.max(1, readDocument(0).version())) {
+                if (getSignedVersion(document) >= Math.max(1, readDocument(0, 0).version())) {
                     verifyDocument(document).ifPresent(preparer);
                     file.write(document);
                 }

@@ -99,14 +99,14 @@ class SignedStateTest {
                                 SignedState.ReadRequest.class,
                                 SignedState.ReadReply.class,
                                 Priority.DELTA),
-                        (_, _) -> new SignedState.ReadReply(7, "", document));
+                        (_, _) -> new SignedState.ReadReply(7, "", document, 0));
 
         assertThat(callSite(handlers, site -> SignedState.CHANGE.findNewerValue(site, hubTls, 5)))
                 .isEqualTo(isAccepted ? Optional.of(CHANGE) : Optional.empty());
     }
 
     private static SignedState.SiteChange createChange(long version) {
-        return new SignedState.SiteChange(new ChangeId(version, 1), false);
+        return new SignedState.SiteChange(new ChangeId(version, 1), 0);
     }
 
     private NodeConfig createSiteConfig() {
@@ -129,7 +129,7 @@ class SignedStateTest {
 
     private static RpcHandlers createHandlers(NodeConfig config) {
         RpcHandlers handlers = new RpcHandlers();
-        SignedState.register(handlers, config, _ -> {});
+        SignedState.register(handlers, config, () -> 0, _ -> {});
         return handlers;
     }
 
