@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
+import java.util.concurrent.locks.ReentrantLock;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
@@ -23,12 +24,19 @@ final class MessageStream {
     private static final int LOOKAHEAD_LENGTH = 4096;
 
     private final Socket plainSocket;
+    /** Fair, so that the last message precedes the session's next one. */
+    private final ReentrantLock outputLock = new ReentrantLock(true);
+
     private Socket socket;
     private DataInputStream input;
     private OutputStream output;
     private @Nullable CarpoolException framingError;
     private MessageMemory.@Nullable Reservation reservation;
     private int maxMessageLength = MAX_HANDSHAKE_MESSAGE_LENGTH;
+
+    private interface OutputAction {
+        void run() throws IOException;
+    }
 
     MessageStream(Socket socket) throws IOException {
         this.socket = socket;
@@ -101,12 +109,13 @@ final class MessageStream {
     }
 
     void write(BackendMessage message) throws IOException {
-        message.writeTo(output);
+        runOutputAction(() -> message.writeTo(output));
     }
 
     /** Writes messages that are already framed. */
     void writeFrames(ByteBuffer frames) throws IOException {
-        output.write(frames.array(), frames.arrayOffset() + frames.position(), frames.remaining());
+        runOutputAction(
+                () -> output.write(frames.array(), frames.arrayOffset() + frames.position(), frames.remaining()));
     }
 
     /** Sends the one-byte reply to a request for encryption. */
@@ -125,7 +134,26 @@ final class MessageStream {
     }
 
     void flush() throws IOException {
-        output.flush();
+        runOutputAction(output::flush);
+    }
+
+    /** Sends a message between two others, and closes the connection. Any thread may call it, and it blocks like a write. */
+    void sendLastMessage(BackendMessage message) throws IOException {
+        runOutputAction(() -> {
+            try (plainSocket) {
+                message.writeTo(output);
+                output.flush();
+            }
+        });
+    }
+
+    private void runOutputAction(OutputAction action) throws IOException {
+        outputLock.lock();
+        try {
+            action.run();
+        } finally {
+            outputLock.unlock();
+        }
     }
 
     private byte[] readBody() throws IOException {

@@ -49,7 +49,7 @@ public final class PostgresServer implements AutoCloseable {
     private final ActivityService activity;
     private final SessionRegistry sessions;
     private final LiveUsers users;
-    private final OpenLogins logins;
+    private final OpenLogins logins = new OpenLogins();
     private final LoginService loginService;
     private final AuditLog audit;
     private final Supplier<SslContext> tls;
@@ -65,7 +65,7 @@ public final class PostgresServer implements AutoCloseable {
         this.activity = activity;
         sessions = activity.getSessions();
         users = services.users().getLiveUsers();
-        logins = new OpenLogins(users);
+        users.addListener(logins::endInvalidLogins);
         loginService = services.logins();
         audit = services.audit();
         log = services.log();
@@ -226,7 +226,7 @@ public final class PostgresServer implements AutoCloseable {
             Socket socket, MessageStream stream, StartupParameters parameters, AuditLog.Actor actor, Login login)
             throws IOException {
         audit.recordEvent(actor, "login", parameters.settings().getOrDefault("application_name", ""));
-        logins.addLogin(socket, login);
+        logins.addLogin(socket, stream, login);
         stream.write(new BackendMessage('R').addInt(0));
         SessionRegistry.Key key = sessions.createKey();
         Session session = new Session(
