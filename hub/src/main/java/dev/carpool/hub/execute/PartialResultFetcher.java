@@ -45,6 +45,10 @@ final class PartialResultFetcher {
 
     /** Returns the chunks of each input. The caller has reserved the memory of the large partial results. */
     CompletableFuture<List<List<byte[]>>> loadChunks(List<List<PartialResultData>> inputs) {
+        ChunkLimit.verifyBytes(inputs.stream()
+                .flatMap(List::stream)
+                .mapToLong(PartialResultData::byteCount)
+                .sum());
         return Replies.collectAll(inputs.stream()
                 .map(partialResults -> Replies.concatenateAll(
                         partialResults.stream().map(this::loadChunks).toList()))

@@ -14,6 +14,7 @@ import dev.carpool.transport.codec.ColumnBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -124,14 +125,22 @@ record PartialResultPartitioner(
         return result;
     }
 
-    private <T> CompletableFuture<List<T>> runTasks(
+    private CompletableFuture<List<List<List<byte[]>>>> runTasks(
             PartialResultData whole,
             PartialResult.Partition partition,
             int minAggregateRowCount,
-            Function<List<byte[]>, T> work) {
+            Function<List<byte[]>, List<List<byte[]>>> work) {
+        AtomicLong heldBytes = new AtomicLong(whole.byteCount());
         return Replies.collectAll(
                 ChunkPartitioner.groupChunks(whole.chunks(), partition.count(), minAggregateRowCount).stream()
-                        .map(chunks -> submitTask(whole.profile().aggregateRowCount(), () -> work.apply(chunks)))
+                        .map(chunks -> submitTask(whole.profile().aggregateRowCount(), () -> {
+                            ChunkLimit.verifyBytes(heldBytes.get());
+                            List<List<byte[]>> partitions = work.apply(chunks);
+                            ChunkLimit.verifyBytes(heldBytes.addAndGet(partitions.stream()
+                                    .mapToLong(ChunkCodec::getByteCount)
+                                    .sum()));
+                            return partitions;
+                        }))
                         .toList());
     }
 

@@ -56,6 +56,9 @@ import dev.carpool.protocol.WindowShares;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.transport.rpc.RpcMethod;
 import dev.carpool.transport.security.CertificateAuthority;
+import dev.carpool.hub.link.Freshness;
+import dev.carpool.protocol.PartialResult;
+import dev.carpool.protocol.PushPartialResults;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -494,6 +497,30 @@ class HubExecutorTest {
 
         assertThat(readRows(reply.join())).containsExactly(List.of(aggregateRowCount + " " + aggregateRowCount));
         assertThat(hubs.get(standby).readCount).hasValueGreaterThan(standby.equals("hub-1") ? 1 : 0);
+    }
+
+    @Test
+    void refusesAnInputThatExceedsTheHeapWithoutReadingIt() {
+        PartialResultData announced = new PartialResultData(
+                new PartialResult("hub-2", 0, IntRanges.of(3), null),
+                List.of(),
+                "digest",
+                Runtime.getRuntime().maxMemory(),
+                new Freshness(System.nanoTime(), 0, IntRanges.EMPTY),
+                new RunQuery.InputProfile(1, 0, 0, 0));
+        PushPartialResults push = new PushPartialResults(List.of(
+                new PushPartialResults.Delivery(TERM, 1, announced.partialResult(), announced.toReply(System.nanoTime()))));
+        HubCaller connections = peers.get("hub-2");
+        peers.put("hub-2", new HubCaller() {
+            @Override
+            @SuppressWarnings("unchecked") // The request keeps its class.
+            public <Q, R> CompletableFuture<R> call(String hub, RpcMethod<Q, R> method, Q request, Duration timeout) {
+                return connections.call(hub, method, request instanceof PushPartialResults ? (Q) push : request, timeout);
+            }
+        });
+        openWindow(1, IntRanges.of(3));
+
+        assertThat(runForFailure(1, SUM_SQL).code()).isEqualTo(ErrorCode.PROGRAM_LIMIT_EXCEEDED);
     }
 
     @Test
