@@ -2,19 +2,28 @@
 
 **Found by:** the reproduction of [bulk_correction_crashes_hubs](bulk_correction_crashes_hubs.md) with ten times its rows.
 
-**Symptom:** `SELECT DISTINCT` of all columns of twelve stores ended both hubs with `OutOfMemoryError`, before any correction.
+**Symptom:** `SELECT DISTINCT` of all columns of twelve stores ended both hubs with `OutOfMemoryError`. If it did not, 40 corrections at each store during four dashboards did.
 
-**Cause:** Each of 16 workers decoded a block of up to 400,000 rows, to build a segment from a transfer or to partition a partial result. Nothing counted these rows.
+**Causes and fixes**, from heap dumps:
 
-**Fix:** Partial. `TransferDecoding` and the partitioner each limit their decoded rows to a share of the heap. The pool counts a partial result while it is partitioned, and a transfer until it is decoded. A diff is encoded chunk by chunk, and its merge counts the rows of its aggregate. An aggregate whose merge would exceed an eighth of the pool is fetched whole.
+| What the heap held | Fix |
+| --- | --- |
+| Blocks of up to 400,000 rows that 16 workers decoded from transfers, or partitioned | `TransferDecoding` and the partitioner each limit their decoded rows to a share of the heap. An aggregate whose merge would exceed an eighth of the pool is fetched whole. |
+| 140 MiB of one block's groups for each worker, and 80 MiB of blocks that DuckDB was reading | By default, a hub has at most one worker for each 128 MiB of heap. |
+| 195 MiB of DuckDB's output in twelve statements, whose buffers grew eightfold past a full batch | A buffer stops at its batch's rows, and a batch of many columns ends at 16 MiB. |
+| Over 50 MiB of codec models of waiting column transfers | A transfer reserves its models before it decodes. Those that no query awaits have their own queue, since they pause during a burst. |
+| Payloads that waited for their decoding | They count as downloads until then. The pool always grants a first download, so counting them without a purpose had bounded nothing. |
+| The chunks of fragments and preaggregations | `ResultMemory` reserves them as they grow. An evaluation that does not fit discards them, waits for memory, and runs once more. |
+| A residual's input, or a fragment with its partitions, beyond the heap | Above half of the heap, the query fails with 54000. |
 
-**What failed on the way:** Limiting only the partitioner moved the failure to the transfers. Limiting those let their payloads and models pile up uncounted, and a heap dump then showed the batches of 16 DuckDB scans.
-One worker for each 128 MiB of heap (0f24a37c) was undone. With it the hub ended after 8 to 14 corrections, and without it after 38 to 40, or once in the query.
-The compressed chunks of fragments that are being computed are still limited only for each fragment, by `hub.max_fragment_mib`.
+The reproduction now passes, with 16 processors and a heap of 512 MiB at each hub. Its dashboards timed out while the corrections ran, and the last query took 50 s:
+the 16 nodes shared six cores at a load average of 200, and the hubs' workers were idle while they waited for the sites.
 
-It stays open. The query now usually succeeds, but with 40 corrections at each store during four dashboards, a hub of 512 MiB still ends. The last heap dump had over 50 MiB of
-codec models of waiting column transfers, and 80 MiB of blocks that DuckDB scans were reading. Fewer concurrent column transfers and smaller blocks for those scans have not been tried. No test shows this part.
+**What failed on the way:** Limiting only the partitioner moved the failure to the transfers. Fewer workers alone (0f24a37c) ended a hub sooner, after 8 to 14 corrections instead of 38 to 40, because more transfers then waited with their models.
+A worker cannot wait for a fragment's memory, since the holder's other tasks may be queued behind it. A second attempt first reserved the whole of a small pool, which serialized all scans, and now takes half.
+Five eighths of the heap as the limit of an input was too much: 301 MiB of chunks took another 139 in partly used regions.
 
-**Cost:** A hub with little heap for each worker decodes large transfers on fewer workers.
+**Cost:** A hub with a heap below 2 GiB can have fewer workers than cores. A large fragment can be computed twice. Chunks still cannot spill, so a small hub refuses a query that a spill would answer.
 
-**Test:** `TransferDecodingTest`, `BulkChangeTest.anAggregateThatIsTooLargeToMergeIsFetchedWhole` and `HubExecutorTest.partitioningWaitsWhileOtherDecodedRowsFillItsLimit`.
+**Test:** `ResultMemoryTest`, `TransferDecodingTest`, `ChunkIoTest.aBatchOfManyColumnsHasFewerRows` and `HubExecutorTest.refusesAnInputThatExceedsTheHeapWithoutReadingIt` each failed without their fix.
+`HubStoreSettingsTest`, `BulkChangeTest.anAggregateThatIsTooLargeToMergeIsFetchedWhole` and `HubExecutorTest.partitioningWaitsWhileOtherDecodedRowsFillItsLimit` cover the rest, except the limit on partitions.

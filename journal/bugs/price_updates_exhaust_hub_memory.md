@@ -10,8 +10,11 @@
 A failed store backs off, from 2 s to 5 minutes. A hub takes a new copy in place of changes that exceed the limit of a copy.
 One file for each range of versions was considered, but one version can exceed any bound.
 
-**What failed on the way:** nothing.
+After nine updates, a hub then still held 2,572 MiB against a documented 2,176. About 1,550 MiB belonged to DuckDB's allocator, whose limit was 768: an arena returns freed memory only when its thread allocates again.
+Hubs now run the allocator's background threads, as sites do, and peaked at 1,680 MiB in twelve updates.
 
-**Cost:** `reference/copy` has format 4, and grows to twice its size before it is written anew. Formats 1 to 3 are read. A hub sends unsorted rows to another, which compress less.
+**What failed on the way:** One arena, as at a site, saved only 160 MiB more, and was not kept, since a hub's workers would share its locks.
 
-**Test:** `ReferenceFilesTest`.
+**Cost:** `reference/copy` has format 4, and grows to twice its size before it is written anew. Formats 1 to 3 are read. A hub sends unsorted rows to another, which compress less. The CPU time of the background threads was not measured.
+
+**Test:** `ReferenceFilesTest`. No test covers the allocator, since it returns memory on a timer.

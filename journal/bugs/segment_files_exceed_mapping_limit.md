@@ -13,4 +13,8 @@ Reading without a mapping would need an open descriptor for each file, whose lim
 
 **Cost:** A large hub writes its segments once or twice more. Up to half of a merged file can be unused before it is rewritten. Beyond about 3 TB on one hub, the large files alone reach the limit.
 
+**On real processes:** 100,000 segments of the real size take over 25 GB, so a build with scaled constants ran instead: segments of 20 rows, each in its own mapped file, and a collection after 1 MiB of deleted files.
+One hub of 1 GiB held 105,600 segments of twelve sites under `vm.max_map_count=65530`. It had 13,557 mappings, and at most 24,250. After a kill, it answered correctly within 10 s, without a transfer.
+The first copy took 252 s on a busy machine: adding a segment visits all others of its site.
+
 **Test:** `SiteFilesTest.filesBeyondTheShareOfASiteAreMergedAndRestored`.

@@ -96,7 +96,8 @@ public final class HubNode implements Node {
         DatabaseMemory databaseMemory = DatabaseMemory.from(settings);
         Database database = openDatabase(
                 1, databaseMemory.serialMib(), config.dataDirectory().resolve("spill"));
-        // Otherwise each thread's arena keeps what it has freed until that thread allocates again. It holds for the process.
+        // Otherwise each thread's arena keeps what it has freed until that thread allocates again. It holds for the
+        // process.
         database.execute("SET allocator_background_threads = true");
         Database parallelDatabase = openDatabase(
                 threadCount,

@@ -8,7 +8,6 @@ final class ChunkLimit {
     /** In a small heap, the collector rounds each chunk up to whole regions, which can add half of its size. */
     private static final long MAX_BYTES = Runtime.getRuntime().maxMemory() / 2;
 
-
     private ChunkLimit() {}
 
     /** Throws PROGRAM_LIMIT_EXCEEDED if byteCount exceeds {@link #MAX_BYTES}. */

@@ -33,6 +33,7 @@ import dev.carpool.core.query.PartitionedResidual;
 import dev.carpool.core.query.WindowPlan;
 import dev.carpool.engine.compute.WorkerPool;
 import dev.carpool.engine.memory.MemoryPool;
+import dev.carpool.hub.link.Freshness;
 import dev.carpool.protocol.AwaitOutcomes;
 import dev.carpool.protocol.AwaitRun;
 import dev.carpool.protocol.ClockReading;
@@ -45,6 +46,8 @@ import dev.carpool.protocol.HubCaller;
 import dev.carpool.protocol.HubConnections;
 import dev.carpool.protocol.HubMethods;
 import dev.carpool.protocol.ListRuns;
+import dev.carpool.protocol.PartialResult;
+import dev.carpool.protocol.PushPartialResults;
 import dev.carpool.protocol.ReleaseWindow;
 import dev.carpool.protocol.RequestPartialResults;
 import dev.carpool.protocol.ResolveFilters;
@@ -56,9 +59,6 @@ import dev.carpool.protocol.WindowShares;
 import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.transport.rpc.RpcMethod;
 import dev.carpool.transport.security.CertificateAuthority;
-import dev.carpool.hub.link.Freshness;
-import dev.carpool.protocol.PartialResult;
-import dev.carpool.protocol.PushPartialResults;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -508,14 +508,15 @@ class HubExecutorTest {
                 Runtime.getRuntime().maxMemory(),
                 new Freshness(System.nanoTime(), 0, IntRanges.EMPTY),
                 new RunQuery.InputProfile(1, 0, 0, 0));
-        PushPartialResults push = new PushPartialResults(List.of(
-                new PushPartialResults.Delivery(TERM, 1, announced.partialResult(), announced.toReply(System.nanoTime()))));
+        PushPartialResults push = new PushPartialResults(List.of(new PushPartialResults.Delivery(
+                TERM, 1, announced.partialResult(), announced.toReply(System.nanoTime()))));
         HubCaller connections = peers.get("hub-2");
         peers.put("hub-2", new HubCaller() {
             @Override
             @SuppressWarnings("unchecked") // The request keeps its class.
             public <Q, R> CompletableFuture<R> call(String hub, RpcMethod<Q, R> method, Q request, Duration timeout) {
-                return connections.call(hub, method, request instanceof PushPartialResults ? (Q) push : request, timeout);
+                return connections.call(
+                        hub, method, request instanceof PushPartialResults ? (Q) push : request, timeout);
             }
         });
         openWindow(1, IntRanges.of(3));
