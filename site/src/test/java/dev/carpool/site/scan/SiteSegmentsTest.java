@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.Measure;
+import dev.carpool.core.config.RestoreDetector;
 import dev.carpool.site.scan.TestingScanSite.Task;
 import dev.carpool.site.segment.Partition;
 import dev.carpool.site.segment.PeriodAggregates;
@@ -144,10 +145,12 @@ class SiteSegmentsTest {
         site.close();
         copyStore(backup, directory);
 
+        // An undeclared disk image has valid stamps.
+        listStorePaths(directory).stream()
+                .map(Path::toString)
+                .filter(path -> path.endsWith(".stamp"))
+                .forEach(path -> new RestoreDetector(Path.of(path.replaceFirst("\\.stamp$", ""))).confirmState());
         site = new TestingScanSite(directory);
-        site.getStore()
-                .getLifecycle()
-                .confirmRestore(site.getStore().getLifecycle().getRestoreId());
         long version = site.commitChanges(20);
         site.runMaintenance();
 

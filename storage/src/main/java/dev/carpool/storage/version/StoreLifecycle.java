@@ -144,8 +144,12 @@ public final class StoreLifecycle {
     /** Lets the store serve its history if restoreId, which an operator has confirmed, is its present restore. A fence remains. */
     public synchronized void confirmRestore(long restoreId) {
         if (restoreId != 0 && restoreId == getRestoreId() && !writer.isFenced()) {
+            // A hub that is down may hold commits that the backup lacks, and would take later ones for their
+            // continuation.
+            writer.renumberIncarnation();
             restoreGuard.confirmState();
             prepareTables(getNewestCatalog());
+            incarnationListener.run();
         }
     }
 

@@ -282,6 +282,16 @@ final class StoreWriter implements AutoCloseable {
         });
     }
 
+    /** Keeps the history, under a number above those of every history that a restore may have lost. */
+    void renumberIncarnation() {
+        runLocked(() -> {
+            flush();
+            StoreState state = tables.getState();
+            tables.saveState(state.withChangedIncarnation(state.incarnation().withNumber(createIncarnationNumber())));
+            publishMark();
+        });
+    }
+
     private long createIncarnationNumber() {
         long previous = Math.max(
                 tables.getState().incarnation().number(),

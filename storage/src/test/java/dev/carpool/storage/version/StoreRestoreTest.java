@@ -94,6 +94,27 @@ class StoreRestoreTest {
     }
 
     @Test
+    void eachConfirmationOfABackupStartsAnIncarnationThatStillDetectsLostCommits() throws IOException {
+        long lostVersion = commitSale(2);
+        long firstIncarnation = site.store.getIncarnation();
+        for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
+            long lostIncarnation = site.store.getIncarnation();
+            restoreFiles();
+            site.open();
+            site.store.getLifecycle().confirmRestore(site.store.getLifecycle().getRestoreId());
+            site.restart();
+
+            assertThat(site.store.getIncarnation()).isGreaterThan(lostIncarnation);
+            assertThat(site.readRows("sales", keptVersion)).hasSize(1);
+            commitSale(3);
+        }
+        site.store.getVerifier().verifyCommit(firstIncarnation, keptVersion);
+        assertThat(site.store.getHealth().findUnavailableReason()).isEmpty();
+        site.store.getVerifier().verifyCommit(firstIncarnation, lostVersion);
+        assertThat(site.store.getHealth().findUnavailableReason()).isPresent();
+    }
+
+    @Test
     void clusterConfirmationCoversOnlyTheReportedRestore() throws IOException {
         restoreFiles();
         site.open();
