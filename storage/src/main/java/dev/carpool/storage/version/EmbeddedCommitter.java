@@ -57,7 +57,8 @@ public final class EmbeddedCommitter {
         UUID keyDigest = key == null ? null : IdempotencyKeys.computeDigest(key);
         return callAsWriter(() -> {
             IdempotencyKey known = Optional.ofNullable(keyDigest)
-                    .flatMap(keys::findKey)
+                    .flatMap(digest -> keys.findKey(digest)
+                            .or(() -> tables.getExpiredKeys().findRetriedKey(digest, transaction)))
                     .orElseGet(() -> {
                         addedTables.checkImported(transaction.changes());
                         return largeRowLimit.commitWithinLimit(

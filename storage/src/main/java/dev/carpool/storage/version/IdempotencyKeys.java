@@ -115,12 +115,14 @@ final class IdempotencyKeys {
         }
     }
 
-    /** Deletes the keys that are both older than {@link #MIN_RETENTION} and not among the latest {@code keptCount}. */
-    static void purgeKeys(Connection connection, long wallVersion, int keptCount) throws SQLException {
-        Database.execute(
-                connection, """
-                DELETE FROM store.idempotency_keys WHERE version < %d
-                AND version <= (SELECT version FROM store.idempotency_keys ORDER BY version DESC LIMIT 1 OFFSET %d)""".formatted(wallVersion - TimeUnit.MICROSECONDS.convert(MIN_RETENTION), keptCount));
+    /** Expires the keys that are both older than {@link #MIN_RETENTION} and not among the latest {@code keptCount}. */
+    static void purgeKeys(Connection connection, long wallVersion, int keptCount, ExpiredKeys expiredKeys)
+            throws SQLException {
+        String conditionSql =
+                "version < %d AND version <= (SELECT version FROM store.idempotency_keys ORDER BY version DESC LIMIT 1 OFFSET %d)"
+                        .formatted(wallVersion - TimeUnit.MICROSECONDS.convert(MIN_RETENTION), keptCount);
+        expiredKeys.addKeys(connection, conditionSql);
+        Database.execute(connection, "DELETE FROM store.idempotency_keys WHERE " + conditionSql);
     }
 
     private static IntStream computeBitIndexes(UUID digest, BitSet filter) {

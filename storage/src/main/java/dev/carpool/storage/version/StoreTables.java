@@ -40,6 +40,7 @@ final class StoreTables {
 
     private final Database database;
     private final StoreOptions options;
+    private final ExpiredKeys expiredKeys;
     /** Null for the embedded source, which refuses the rows that its tables cannot hold. */
     private final @Nullable LargeValues largeValues;
 
@@ -70,7 +71,9 @@ final class StoreTables {
                 CREATE TABLE IF NOT EXISTS store.idempotency_keys (digest UUID, version BIGINT);
                 ALTER TABLE store.idempotency_keys ADD COLUMN IF NOT EXISTS changes_digest UUID;
                 ALTER TABLE store.idempotency_keys ADD COLUMN IF NOT EXISTS request_digest UUID;
-                COMMIT""");
+                %s
+                COMMIT""".formatted(ExpiredKeys.CREATE_SQL));
+        expiredKeys = new ExpiredKeys(database);
         largeValues =
                 isReplica ? new LargeValues(database, options.logDirectory().resolveSibling("large-values")) : null;
         state = StoreState.createUnloaded(new StoreState.Identity(options.siteId(), isReplica));
@@ -153,6 +156,10 @@ final class StoreTables {
 
     boolean hasLargeValues(TableSchema table, ColumnSchema column) {
         return largeValues != null && largeValues.hasReferences(table, column);
+    }
+
+    ExpiredKeys getExpiredKeys() {
+        return expiredKeys;
     }
 
     StoreState getState() {
@@ -309,7 +316,7 @@ final class StoreTables {
                         "DELETE FROM %s WHERE %s <= %d"
                                 .formatted(table.getHistorySql(), VersionedTable.REMOVED, oldestVersion));
             }
-            IdempotencyKeys.purgeKeys(connection, wallVersion, options.idempotencyKeyCount());
+            IdempotencyKeys.purgeKeys(connection, wallVersion, options.idempotencyKeyCount(), expiredKeys);
             return state.withOldestVersion(oldestVersion);
         });
         if (largeValues != null && wallVersion >= nextFileDeletionVersion) {

@@ -14,6 +14,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IdempotencyKeysTest {
     private static final Change FIRST = upsertSale(1, 1, "2029-12-31", "1.00");
@@ -42,6 +44,24 @@ class IdempotencyKeysTest {
         assertThat(commitChanges("first", FIRST)).isEqualTo(version);
         site.restart();
         assertThat(commitChanges("first", FIRST)).isEqualTo(version);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, ExpiredKeys.RUN_ROW_COUNT})
+    void appliesNoRetryOfAnExpiredKeyButAcceptsItsReuse(int earlierKeyCount) {
+        site.database.execute(
+                "INSERT INTO store.expired_keys SELECT range, 1, 1, 1 FROM range(%d)".formatted(earlierKeyCount));
+        long version = commitChanges("first", FIRST);
+        IntStream.range(0, 150).forEach(index -> commitChanges("key" + index));
+        commitChanges("deletion", deleteSale(1, 1));
+        site.store.flush();
+        site.advanceClock(IdempotencyKeys.MIN_RETENTION.plusSeconds(1));
+        site.store.purgeHistory();
+
+        assertThat(commitChanges("first", FIRST)).isEqualTo(version);
+        site.restart();
+        assertThat(commitChanges("first", FIRST)).isEqualTo(version);
+        assertThat(site.readRows("sales", commitChanges("first", SECOND))).hasSize(1);
     }
 
     @Test
