@@ -34,7 +34,7 @@ final class NodeSupervisor implements AutoCloseable {
     private record Closed() implements State {}
 
     /**
-     * Starts the node, and throws if it cannot start.
+     * Starts the node, and throws if it cannot start although its disk has space.
      *
      * @param failureServerFactory starts a server that reports the given reason, and returns what stops it
      */
@@ -46,7 +46,15 @@ final class NodeSupervisor implements AutoCloseable {
         this.nodeFactory = nodeFactory;
         this.failureServerFactory = failureServerFactory;
         this.hasDiskSpace = hasDiskSpace;
-        state = new Running(nodeFactory.get(), nowNanos);
+        try {
+            state = new Running(nodeFactory.get(), nowNanos);
+        } catch (RuntimeException e) {
+            if (hasDiskSpace.getAsBoolean()) {
+                throw e;
+            }
+            LOG.error("Cannot start on a full disk", e);
+            state = new Failed(failureServerFactory.apply(String.valueOf(e.getMessage())), nowNanos);
+        }
     }
 
     /** Stops a failed node, or restarts a stopped one. The owner calls it periodically. */

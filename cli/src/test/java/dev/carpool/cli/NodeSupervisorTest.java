@@ -1,6 +1,7 @@
 package dev.carpool.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
@@ -42,6 +43,22 @@ class NodeSupervisorTest {
         isDiskCorrupt = false;
         runFor(30);
         assertThat(events).endsWith("stop report", "start");
+    }
+
+    @Test
+    void waitsForSpaceIfTheFirstStartFailsOnAFullDisk() {
+        events.clear();
+        isDiskCorrupt = true;
+        assertThatThrownBy(() -> new NodeSupervisor(this::startNode, this::startFailureServer, () -> true, 0))
+                .hasMessage("corrupt");
+
+        isDiskFull = true;
+        NodeSupervisor waiting = new NodeSupervisor(this::startNode, this::startFailureServer, () -> !isDiskFull, 0);
+        isDiskFull = false;
+        isDiskCorrupt = false;
+        waiting.checkNode(TimeUnit.SECONDS.toNanos(1));
+
+        assertThat(events).containsExactly("report corrupt", "stop report", "start");
     }
 
     private void runFor(int seconds) {
