@@ -10,6 +10,6 @@
 
 **What failed on the way:** Nothing.
 
-**Cost:** That repair. A column that an earlier release has widened keeps its padding until a new copy.
+**Cost:** That repair. [widening_during_upgrade_keeps_padded_scale](widening_during_upgrade_keeps_padded_scale.md) covers the rows of an earlier release.
 
 **Test:** `SourceMaintenanceTest.readsRescaledNumbersAgainOnceTheirScaleIsVariable` fails without the fix.

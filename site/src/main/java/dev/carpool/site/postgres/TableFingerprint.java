@@ -28,9 +28,20 @@ record TableFingerprint(
      * @param identity its number and types
      * @param version changed by any ALTER COLUMN
      * @param enumLabels the labels of every enum within its type, by the oid and version of their catalog rows
-     * @param isRescaled whether the site stores its numbers with another scale than the source
+     * @param isRescaled whether the site stores its numbers with another scale than the source; null from an earlier release
      */
-    record Column(String identity, String version, Map<String, String> enumLabels, boolean isRescaled) {
+    record Column(
+            String identity,
+            String version,
+            Map<String, String> enumLabels,
+            @Nullable Boolean isRescaled) {
+        /** Returns whether a widening to plain numeric may have kept a scale that the source's values do not have. */
+        boolean mayBePaddedAs(ColumnSchema column) {
+            return column.type().kind() == SqlType.Kind.NUMERIC
+                    && column.type().scale() == SqlType.VARIABLE_SCALE
+                    && Objects.requireNonNullElse(isRescaled, !column.name().equals(column.declaredName()));
+        }
+
         /** A change between varchar (oid 1043) and text (oid 25) keeps every value, unless it rewrites the table. */
         String getValueIdentity() {
             return identity.replaceFirst("/1043$", "/25");
@@ -79,7 +90,7 @@ record TableFingerprint(
                     }
                     return !after.getValueIdentity().equals(before.getValueIdentity())
                             || !after.enumLabels.entrySet().containsAll(before.enumLabels.entrySet())
-                            || (before.isRescaled && column.type().scale() == SqlType.VARIABLE_SCALE)
+                            || before.mayBePaddedAs(column)
                             || (isRewritten && !after.version.equals(before.version));
                 })
                 .toList();

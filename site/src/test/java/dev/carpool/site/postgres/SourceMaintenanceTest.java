@@ -2,7 +2,10 @@ package dev.carpool.site.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.carpool.core.testing.TestingPorts;
 import dev.carpool.storage.Database;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -254,6 +257,30 @@ class SourceMaintenanceTest extends TestingSourceBase {
                 .isEqualTo(site.querySource(ROWS.formatted("t")));
         assertThat(site.queryChanges("SELECT count(*) FROM %s", "t", version))
                 .containsExactly(List.of(expectedChangeCount));
+    }
+
+    @Test
+    void readsAWidenedNumberAgainIfAnEarlierReleaseStoredIt() throws IOException, SQLException {
+        String tableFormat = "CREATE TABLE t (id int PRIMARY KEY, amount %s);";
+        createSite(
+                "",
+                tableFormat.formatted("numeric") + "INSERT INTO t VALUES (1, 1.5)",
+                tableFormat.formatted("numeric(10,2)"));
+        site.startAndAwait();
+        site.close();
+        site.replacePosition(position -> {
+            position.findParents("is_rescaled").forEach(column -> ((ObjectNode) column).remove("is_rescaled"));
+            return position.toString();
+        });
+        site.port = TestingPorts.reservePort();
+        site.start();
+        site.beginSchemaChange(tableFormat.formatted("numeric"));
+        site.close();
+        site.port = server.getPort();
+        site.start();
+
+        assertThat(site.querySite("SELECT \"amount#1\" FROM %s", "t", site.awaitVersion()))
+                .containsExactly(List.of("1.5"));
     }
 
     @Test
