@@ -370,16 +370,7 @@ public final class PostgresSource implements SiteSource {
                 Exception error = runSession();
                 if (error instanceof SessionRestartException restart) {
                     LOGGER.debug("Restarting the stream: {}", restart.getMessage());
-                    // The same request has discarded the last repair, and may go on doing so.
-                    boolean isRepeated = restart.getRepairs().keySet().stream()
-                            .anyMatch(table -> state.tablesToRepair.get(table) == RepairScope.ALL_ROWS);
-                    if (isRepeated) {
-                        state.copyError = restart.getMessage();
-                        heartbeats.setOutageReason("the next repair is pending.");
-                    }
-                    restart.getRepairs()
-                            .forEach((table, scope) -> state.tablesToRepair.merge(table, scope, RepairScope::getWider));
-                    delay = isRepeated ? MIN_RETRY_DELAY : Duration.ZERO;
+                    delay = scheduleRepairs(restart, Duration.ofNanos(System.nanoTime() - startNanos));
                     continue;
                 }
                 String message = Objects.requireNonNullElse(error.getMessage(), error.toString());
@@ -397,6 +388,31 @@ public final class PostgresSource implements SiteSource {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    /** Returns the delay before the next session. */
+    private Duration scheduleRepairs(SessionRestartException restart, Duration sessionDuration) {
+        Duration delay = Duration.ZERO;
+        for (Map.Entry<String, RepairScope> repair : restart.getRepairs().entrySet()) {
+            // The same request has discarded the last repair, and may go on doing so.
+            boolean isRepeated = state.tablesToRepair.get(repair.getKey()) == RepairScope.ALL_ROWS;
+            state.tablesToRepair.merge(repair.getKey(), repair.getValue(), RepairScope::getWider);
+            if (isRepeated && Objects.requireNonNull(session).canSuspendTables()) {
+                state.suspendedTables.put(
+                        repair.getKey(),
+                        TableBlock.createDelay(String.valueOf(restart.getMessage()), getRetryDelay(sessionDuration)));
+            } else if (isRepeated) {
+                state.copyError = restart.getMessage();
+                heartbeats.setOutageReason("the next repair is pending.");
+                delay = MIN_RETRY_DELAY;
+            }
+        }
+        return delay;
+    }
+
+    private static Duration getRetryDelay(Duration failedReadDuration) {
+        Duration delay = MIN_RETRY_DELAY.plus(failedReadDuration.multipliedBy(FAILED_COPY_DELAY_FACTOR));
+        return Collections.min(List.of(delay, MAX_RETRY_DELAY));
     }
 
     private Exception runSession() {
@@ -447,8 +463,7 @@ public final class PostgresSource implements SiteSource {
                 }
             }
             state.copyError = error.getMessage();
-            Duration delay = MIN_RETRY_DELAY.plus(sessionDuration.multipliedBy(FAILED_COPY_DELAY_FACTOR));
-            return Collections.min(List.of(delay, MAX_RETRY_DELAY));
+            return getRetryDelay(sessionDuration);
         } else if (error instanceof SQLException sqlError
                 && !isConnectionLoss(sqlError)
                 && Objects.requireNonNull(session).isCopying()

@@ -94,7 +94,7 @@ final class ReplicationSession {
     }
 
     /** A copy needs every table, and the position of an earlier release may need a repair of any. */
-    private boolean canSuspendTables() {
+    boolean canSuspendTables() {
         return store.getHealth().findUnavailableReason().isEmpty()
                 && SourcePosition.parse(store.getApplier().getSourcePosition().orElseThrow())
                                 .formatVersion()
@@ -473,8 +473,7 @@ final class ReplicationSession {
             throw e;
         } finally {
             if (gate.getAppliedLsn() > 0) {
-                state.tablesToRepair.clear();
-
+                state.tablesToRepair.keySet().retainAll(state.suspendedTables.keySet());
                 schemas.forEach(table -> state.unpublishedWriters.remove(table.name()));
             }
             abort();

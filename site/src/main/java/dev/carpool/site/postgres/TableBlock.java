@@ -3,6 +3,7 @@ package dev.carpool.site.postgres;
 import dev.carpool.storage.Database;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -17,14 +18,24 @@ import java.util.TreeSet;
  *
  * @param mode that of their locks on {@code oids}, as {@code pg_locks} names it
  * @param holders their virtual transaction ids
+ * @param minEndNanos the System.nanoTime until which the table is left out in any case
  */
-record TableBlock(String reason, Collection<Long> oids, String mode, Set<String> holders) {
+record TableBlock(String reason, Collection<Long> oids, String mode, Set<String> holders, long minEndNanos) {
     private static final String WRITE_MODE = "RowExclusiveLock";
     private static final String EXCLUSIVE_MODE = "AccessExclusiveLock";
     private static final int POLL_COUNT = 10;
     private static final int POLL_INTERVAL_MS = 100;
 
     private record Lock(String holder, String description) {}
+
+    TableBlock(String reason, Collection<Long> oids, String mode, Set<String> holders) {
+        this(reason, oids, mode, holders, System.nanoTime());
+    }
+
+    /** Returns a pause before the next attempt to read a table. */
+    static TableBlock createDelay(String reason, Duration delay) {
+        return new TableBlock(reason, List.of(), "", Set.of(), System.nanoTime() + delay.toNanos());
+    }
 
     /** Returns the tables of which a transaction holds or awaits an exclusive lock, also on a partition, by name. */
     static Map<String, TableBlock> findLockedTables(Connection source, SourceCatalog catalog) throws SQLException {
@@ -51,7 +62,8 @@ record TableBlock(String reason, Collection<Long> oids, String mode, Set<String>
     }
 
     boolean hasEnded(Connection source) throws SQLException {
-        return holders.isEmpty() || Collections.disjoint(holders, getHolders(readLocks(source, oids, mode)));
+        return System.nanoTime() - minEndNanos >= 0
+                && (holders.isEmpty() || Collections.disjoint(holders, getHolders(readLocks(source, oids, mode))));
     }
 
     /** Returns whether the transactions have ended within about a second. */

@@ -2,6 +2,7 @@ package dev.carpool.site.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.carpool.core.MergeIntervals;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
@@ -190,7 +191,40 @@ class GeneratedColumnsTest extends TestingSourceBase {
     @Test
     @ExpectedToFail(value = "keyless_generated_updates_stall_site", withExceptions = AssertionError.class)
     void followsSteadyUpdatesWithoutAKey() throws SQLException {
-        checkSteadyUpdates(Heartbeats.PREFIX);
+        AtomicInteger copyCount = startSteadyUpdates();
+
+        site.waitUntil(() -> isTableReadable(site.awaitVersion()) || copyCount.get() >= 3);
+        assertThat(copyCount).hasValueLessThan(3);
+    }
+
+    @Test
+    void followsOtherTablesDuringSteadyUpdatesWithoutAKey() throws SQLException {
+        var _ = startSteadyUpdates();
+        site.assertEqualToSource("SELECT id FROM %s", "other");
+
+        proxy.interceptor = _ -> {};
+        site.waitUntil(() -> isTableReadable(site.awaitVersion()));
+    }
+
+    /** Updates a row before each heartbeat. Returns the number of the site's reads of a table. */
+    private AtomicInteger startSteadyUpdates() throws SQLException {
+        createSite(KEYLESS_SCHEMA + "; CREATE TABLE other (id int PRIMARY KEY)");
+        site.execute(KEYLESS_INSERT.formatted("NULL"));
+        startBehindProxy();
+        AtomicInteger copyCount = new AtomicInteger();
+        proxy.interceptor = request -> {
+            copyCount.addAndGet(request.contains("COPY (") ? 1 : 0);
+            if (request.contains(Heartbeats.PREFIX)) {
+                site.execute("UPDATE t SET is_paid = NOT is_paid");
+            }
+        };
+        site.execute("UPDATE t SET is_paid = NOT is_paid; INSERT INTO other VALUES (1)");
+        return copyCount;
+    }
+
+    private boolean isTableReadable(long version) {
+        MergeIntervals merges = site.source.getStore().closeVersion(version).merges();
+        return merges.getTableMerges("t").findInterval(version).isEmpty();
     }
 
     /** Updates a row before each request that contains {@code trigger}. */
