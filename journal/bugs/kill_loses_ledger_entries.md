@@ -8,7 +8,8 @@
 
 **Fix:** A read writes the ledger before it replies. Bytes of the last 250 ms that nobody has read can still be lost.
 
-**What failed on the way:** Nothing.
+**What failed on the way:** Two ways to close the rest were examined, and neither was built. A write or a mapped page for each count blocks the links' event loop on a stalled disk, while it must report that stall. A writer thread only shortens the interval.
+No design is exact: a socket write and its record are two system calls, and a kill can fall between them.
 
 **Cost:** Up to one fsync for each read.
 
