@@ -30,7 +30,7 @@ import java.util.stream.Stream;
  * one instance and needs no lock.
  *
  * @param headVersion the version up to which the change logs and the changed dates are complete; 0 before the first
- * @param discardedVersion the site no longer has the changes after a head below this, so such a state is useless
+ * @param discardedVersion a state with a head below this is useless, since the changes after it are lost or too many
  * @param confirmations by version
  * @param merges complete for the confirmed versions, and for those that the change logs or the changed dates cover
  */
@@ -178,6 +178,27 @@ public record SiteState(
     SiteState discardHistory() {
         return new SiteState(
                 incarnation, 0, headVersion + 1, confirmations, merges, Map.of(), ChangedDates.UNKNOWN, aggregates);
+    }
+
+    /** If this has lost segments by following {@code earlier}, a hub that still has them must not pass them back. */
+    SiteState supersedeIfSmaller(SiteState earlier) {
+        return incarnation != earlier.incarnation || countSegments() >= earlier.countSegments()
+                ? this
+                : new SiteState(
+                        incarnation,
+                        headVersion,
+                        earlier.headVersion + 1,
+                        confirmations,
+                        merges,
+                        tables,
+                        changedDates,
+                        aggregates);
+    }
+
+    private int countSegments() {
+        return tables.values().stream()
+                .mapToInt(replica -> replica.getSegments().size())
+                .sum();
     }
 
     /** A table without logged columns has no segments either, and is removed. */

@@ -330,7 +330,7 @@ public final class SiteStore {
             isFollowingSite = true;
             try {
                 if (current.headVersion() != 0) {
-                    return advanceHead(current, version, queryIds);
+                    return advanceHead(current, version, queryIds).supersedeIfSmaller(state);
                 }
             } catch (CarpoolException e) {
                 if (e.getCode() != ErrorCode.SNAPSHOT_TOO_OLD && e.getCode() != ErrorCode.UNDEFINED_COLUMN) {

@@ -4,6 +4,7 @@ import static dev.carpool.hub.store.TestingHub.SITES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.aggregate.Slice;
 import dev.carpool.core.config.NodeAddress;
@@ -78,6 +79,26 @@ class StandbyTest {
             readWhileCommitting(emptied, 1);
             assertThat(List.of(standby.gateway, emptied.gateway))
                     .allMatch(gateway -> gateway.fetches.isEmpty() && gateway.columnRequests.isEmpty());
+        }
+    }
+
+    @Test
+    void primaryDoesNotTakeBackTheColumnsThatABulkChangeHasOutdated() {
+        settings = TestingHub.COLUMNS;
+        try (TestingHub primary = createHub("primary");
+                TestingHub standby = createHub("standby")) {
+            readWhileCommitting(primary, 1);
+            copy(primary, standby);
+            long version = sources.change(1, false);
+            primary.gateway.changeLogError = ErrorCode.PROGRAM_LIMIT_EXCEEDED;
+            primary.store.advanceSites(SITES, version).join();
+
+            copy(standby, primary);
+            copy(primary, standby);
+
+            assertThat(List.of(primary, standby))
+                    .allSatisfy(hub -> assertThat(hub.store.getHeadVersion(1)).isEqualTo(version));
+            readWhileCommitting(standby, 1);
         }
     }
 
