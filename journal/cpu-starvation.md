@@ -51,6 +51,6 @@ The first row ran on a much busier machine, so its times do not compare. Over 70
 - **The sites' order was the wrong guess here.** Their queues were nearly empty: a scan waited 0.1 s at the median, and a fetch took 2 s, but a fragment waited 44 s for its sites.
 - **Monitors reorder virtual threads.** Those that block on one resume singly, and each goes behind all runnable work. Up to 129 waited for `SiteChannel.isConnected`, which every read and heartbeat calls for every site, and nearly every chain-wide query had a thread in such a queue. Without that lock, and with an inbox in `FairExecutor`, the fragment's 44 s became 11 s.
 - **Failed attempts came from site 0.** The history of the run on 2 cores names no other awaited site. A hub gave up on reference changes after a fixed 5 s. Multiplying that by the factor failed, since a hub is idle, with a factor of 1, until the window arrives. The probe had been suspected first; its change is covered by a test, but its gain was not isolated.
-- **Ratis reads one property for two purposes.** Its pause monitor now gets an endless value, and its division the short one. The term on 2 cores ended in another way: the leader's own check of its followers ran before `excuseSlowFollowers` did. Ratis casts the follower's record to its own class, so that cannot be wrapped. This is open.
+- **Ratis reads one property for two purposes.** Its pause monitor now gets an endless value, and its division the short one. The term on 2 cores ended in another way: the leader's own check of its followers ran before `excuseSlowFollowers` did. Ratis casts the follower's record to its own class, so that cannot be wrapped. [Wrapping its appender](bugs/starved_leader_steps_down.md) fixed it later.
 - **The leader is the next limit.** It gets one process's share of the cores, so it dispatched the burst over 100 s on 4 cores, and its windows were 50 s apart on 2. Meanwhile the clients repeat their submissions, and each repetition needs a round trip of the log.
 - **The target of 1.2 is missed.** The run on 2 cores took 1.44 times the CPU time of the last row, whose build is later. Compilation, commits and timers grow with a run's length.

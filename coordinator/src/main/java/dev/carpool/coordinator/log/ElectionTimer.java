@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Such an election skips Ratis's pre-vote, and the poll of the peers takes its place. Silence is counted in ticks,
  * so a pause of this process does not count. While this node or the leader is short of CPU time, the timeout is longer, and this
- * class also holds back the timers of Ratis, which are fixed.
+ * class also holds back the election timer of Ratis, which is fixed.
  */
 final class ElectionTimer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ElectionTimer.class);
@@ -89,9 +89,7 @@ final class ElectionTimer implements AutoCloseable {
         hasTimedOut = tickCount >= timeoutTickCount * timeoutFactor;
         transport.setWaitingForSlowLeader(timeoutFactor > 1 && !hasTimedOut);
         try {
-            if (info.isLeader()) {
-                transport.excuseSlowFollowers(division.properties());
-            } else if (hasTimedOut && info.isFollower() && leader != null) {
+            if (hasTimedOut && info.isFollower() && leader != null) {
                 PeerState own = getState();
                 if (hasMajority(own, leader) && transport.getLeaderMessageCount() == messageCount) {
                     silentTickCount = 0;

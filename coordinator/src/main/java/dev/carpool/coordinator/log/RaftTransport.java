@@ -184,18 +184,25 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
         isWaitingForSlowLeader = isWaiting;
     }
 
-    /** Counts a follower as responsive until its extended timeout, since Ratis would end the term after the fixed one. */
-    void excuseSlowFollowers(DivisionProperties timeouts) {
-        appendersByFollower.forEach((name, appender) -> {
-            Long repliedAtNanos = repliedAtNanosByPeer.get(name);
-            if (repliedAtNanos != null
-                    && appender.getFollower().getLastRpcResponseTime().elapsedTimeMs() > timeouts.minRpcTimeoutMs() / 2
-                    && TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - repliedAtNanos)
-                            < (peers.getTimeoutFactor(name) - 1L) * timeouts.maxRpcTimeoutMs()) {
-                appender.getFollower().updateLastRpcResponseTime();
-                appender.triggerHeartbeat();
-            }
-        });
+    /**
+     * Counts a follower as responsive until its extended timeout, since Ratis would end the term after the fixed one. It runs within
+     * Ratis's check, which a timer could not precede reliably after a period without CPU time.
+     */
+    private void excuseSlowFollower(LogAppender appender, DivisionProperties timeouts) {
+        FollowerInfo follower = appender.getFollower();
+        if (follower.getLastRpcResponseTime().elapsedTimeMs() <= timeouts.minRpcTimeoutMs() / 2) {
+            return;
+        }
+        String name = follower.getId().toString();
+        Long repliedAtNanos = repliedAtNanosByPeer.get(name);
+        long timeoutFactor = peers.getTimeoutFactor(name);
+        if (repliedAtNanos != null
+                && timeoutFactor > 1
+                && TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - repliedAtNanos)
+                        < timeoutFactor * timeouts.maxRpcTimeoutMs()) {
+            follower.updateLastRpcResponseTime();
+            appender.triggerHeartbeat();
+        }
     }
 
     @Override
@@ -238,7 +245,7 @@ final class RaftTransport implements RaftServerRpc, ServerFactory {
     public LogAppender newLogAppender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
         LogAppender appender = LogAppender.newLogAppenderDefault(server, state, follower);
         appendersByFollower.put(follower.getId().toString(), appender);
-        return appender;
+        return ObservedLogAppender.wrap(appender, () -> excuseSlowFollower(appender, server.properties()));
     }
 
     @Override
