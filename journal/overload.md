@@ -79,6 +79,29 @@ That run used `--cases excess --warm-up-seconds 270 --seconds 150 --mixed-rate 7
 The client could not send 8% of its queries, in the first 30 s, because 3,000 submissions were unanswered. The other two users
 were never refused, and the light one's p99 was 14 s. No query failed, and the largest process had 854 MiB resident.
 
+## Doubling load and bulk corrections
+
+`excess_load.py --cases doubling --set snapshot.interval_ms=1000` doubles one user's rate until it is refused, and then stops.
+It ran once at 35854ba2, on 4 stores and a warehouse with 5.7 million rows, 3 coordinators, 2 hubs and 4 busy cores.
+
+| Offered a second | Closed loop | 172 | 344 | 689 | 1,378 | While refusing |
+| --- | --- | --- | --- | --- | --- | --- |
+| Goodput a second | 330 | 171 | 341 | 450 | 424 | 442 |
+
+Throughput did not collapse, but the admitted queries had a p99 of 34 s. Right after the load stopped, another user's query took
+0.44 s. The backlog drained in 18 s, and the first user's next query took 0.05 s. The oracle agreed with the 111 answers that it
+compared, all of the replay that ran alongside.
+
+Writes do collapse it. Four sites of 200,000 rows each corrected 40,000 rows in one transaction after another, beside 16 clients.
+
+| Answers in 15 s | Before the corrections | During them | After them |
+| --- | --- | --- | --- |
+| Without the repair of [`standby_undoes_bulk_change`](bugs/standby_undoes_bulk_change.md) | about 1,400 | down to 5 to 37, and once 0 | 100 to 190 after 75 s, with every read at the sites |
+| With it | 733 | 200, 64, 31, 14 | 837, 974, 1,244, 1,187 |
+
+No query failed or waited more than 30 s, and none of 13,000 answers was wrong. The fall during the corrections remains: the sites
+used half of the cores, and computing the net changes of each version took 38% of a hub's samples.
+
 ## Raw rows
 
 `query_limits.py`, on 23.5 million sales lines in two stores.
