@@ -41,6 +41,7 @@ public final class QueryTable {
 
     private final Map<UserKey, Long> queryIdsByKey = new HashMap<>();
     private final Map<String, Integer> activeSlotsByUser = new HashMap<>();
+    private final Map<String, Long> excessLengthsByUser = new HashMap<>();
     private final Map<String, Integer> retainedCountsByUser = new HashMap<>();
     private final OutcomeMemory outcomeMemory = new OutcomeMemory();
     private int activeSlotCount;
@@ -213,6 +214,11 @@ public final class QueryTable {
         return new HashMap<>(activeSlotsByUser);
     }
 
+    /** Returns the total {@link Submission#getExcessLength} of each user whose active queries have any. */
+    public synchronized Map<String, Long> getExcessLengthsByUser() {
+        return new HashMap<>(excessLengthsByUser);
+    }
+
     /** Returns the sum of {@link #getActiveSlotsByUser}. */
     public synchronized int getActiveSlotCount() {
         return activeSlotCount;
@@ -326,6 +332,7 @@ public final class QueryTable {
         finishedQueries.clear();
         queryIdsByKey.clear();
         activeSlotsByUser.clear();
+        excessLengthsByUser.clear();
         retainedCountsByUser.clear();
         activeSlotCount = 0;
         outcomeMemory.clear();
@@ -584,7 +591,7 @@ public final class QueryTable {
         Submission submission = query.submission();
         activeQueries.put(query.queryId(), query);
         queryIdsByKey.put(new UserKey(submission.userName(), submission.idempotencyKey()), query.queryId());
-        addSlots(submission.userName(), submission.getSlotCount());
+        addSlots(submission, 1);
         return query;
     }
 
@@ -594,7 +601,7 @@ public final class QueryTable {
             return Optional.empty();
         }
         Submission submission = query.submission();
-        addSlots(submission.userName(), -submission.getSlotCount());
+        addSlots(submission, -1);
         if (outcome instanceof Outcome.Succeeded succeeded) {
             latestAnsweredVersion =
                     Math.max(latestAnsweredVersion, succeeded.answer().snapshotVersion());
@@ -630,7 +637,12 @@ public final class QueryTable {
         return Optional.of(finished);
     }
 
-    private void addSlots(String userName, int slotCount) {
+    private void addSlots(Submission submission, int sign) {
+        String userName = submission.userName();
+        if (excessLengthsByUser.merge(userName, sign * submission.getExcessLength(), Long::sum) == 0) {
+            excessLengthsByUser.remove(userName);
+        }
+        int slotCount = sign * submission.getSlotCount();
         activeSlotCount += slotCount;
         if (activeSlotsByUser.merge(userName, slotCount, Integer::sum) == 0) {
             activeSlotsByUser.remove(userName);

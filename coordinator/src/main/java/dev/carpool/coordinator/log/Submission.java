@@ -241,6 +241,11 @@ public record Submission(
         return 1 + (int) (getLength() / CHARACTERS_PER_SLOT);
     }
 
+    /** Returns the characters that fill whole slots beyond the first, which is 0 for an ordinary query. */
+    public long getExcessLength() {
+        return (getSlotCount() - 1L) * CHARACTERS_PER_SLOT;
+    }
+
     /** Returns the characters of the statement, its views and its parameters. */
     public long getLength() {
         long length = sql.length() + context.namespace().getLength();

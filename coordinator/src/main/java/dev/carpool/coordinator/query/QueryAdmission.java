@@ -7,11 +7,17 @@ import io.micrometer.core.instrument.Metrics;
 /** Applies the admission limits to a submission, before and after its compilation. */
 final class QueryAdmission {
     private final AdmissionController controller;
+    private final QueryTextLimit textLimit;
     private final RetentionLimit retentionLimit;
     private final RawRowAdmission rawRowAdmission;
 
-    QueryAdmission(AdmissionController controller, RetentionLimit retentionLimit, RawRowAdmission rawRowAdmission) {
+    QueryAdmission(
+            AdmissionController controller,
+            QueryTextLimit textLimit,
+            RetentionLimit retentionLimit,
+            RawRowAdmission rawRowAdmission) {
         this.controller = controller;
+        this.textLimit = textLimit;
         this.retentionLimit = retentionLimit;
         this.rawRowAdmission = rawRowAdmission;
     }
@@ -21,6 +27,12 @@ final class QueryAdmission {
         try {
             retentionLimit.checkCount(submission.userName());
             controller.reserve(submission.userName(), submission.getSlotCount(), submission.limits());
+            try {
+                textLimit.reserve(submission.userName(), submission.getExcessLength());
+            } catch (OverloadException e) {
+                controller.release(submission.userName(), submission.getSlotCount());
+                throw e;
+            }
         } catch (OverloadException e) {
             Metrics.counter("carpool.queries.refused").increment();
             throw e;
@@ -36,6 +48,7 @@ final class QueryAdmission {
     }
 
     void releaseSlots(Submission submission) {
+        textLimit.release(submission.userName(), submission.getExcessLength());
         controller.release(submission.userName(), submission.getSlotCount());
     }
 }

@@ -90,6 +90,8 @@ public final class QueryService implements AutoCloseable {
                 log.getTable()::getActiveSlotCount,
                 log.getTable()::getActiveSlotsByUser,
                 LoadPoller.createLoad(log, QueryScheduler.LoadReport.EMPTY));
+        QueryTextLimit textLimit =
+                new QueryTextLimit(Runtime.getRuntime().maxMemory() / 4, log.getTable()::getExcessLengthsByUser);
         compiler = new CompilerPool(config.catalog());
         log.setAttachmentListener(compiler::addAttachment);
         namespaces = new Namespaces(
@@ -122,7 +124,7 @@ public final class QueryService implements AutoCloseable {
                 namespaceCompiler,
                 namespaces,
                 keyCheck,
-                new QueryAdmission(admission, retentionLimit, rawRowAdmission),
+                new QueryAdmission(admission, textLimit, retentionLimit, rawRowAdmission),
                 canceller,
                 new PastAccessCheck(log, roles, config.catalog()),
                 clock,

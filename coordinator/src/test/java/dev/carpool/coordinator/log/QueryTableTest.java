@@ -104,6 +104,23 @@ class QueryTableTest {
     }
 
     @Test
+    void countsTheTextOfLongQueriesUntilTheyFinish() {
+        QueryContext context = new QueryContext(1, "UTC", List.of());
+        String sql = " ".repeat(20_000) + "SELECT 1";
+        table.apply(
+                new Command.Submit(
+                        new Submission("ann", "key", sql, ExplainMode.NONE, context, 0, 0, SiteExclusion.NONE, 1000, 1),
+                        1),
+                1);
+        table.apply(createSubmit("bob", "key"), 1);
+        assertThat(table.getExcessLengthsByUser()).isEqualTo(Map.of("ann", 16_384L));
+
+        table.apply(new Command.Finish(1, 1, 0, SUCCESS), 1);
+
+        assertThat(table.getExcessLengthsByUser()).isEmpty();
+    }
+
+    @Test
     void firstOutcomeWins() {
         table.apply(createSubmit("ann", "key"), 1);
         table.apply(new Command.Finish(1, 1, 0, SUCCESS), 1);
