@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The fragments of a window that the leader has sent to this hub. It is thread-safe. */
 final class WindowFragments {
@@ -22,6 +23,7 @@ final class WindowFragments {
 
     private final Map<Integer, FragmentGroup> groups = new ConcurrentHashMap<>();
     private final Map<Integer, CompletableFuture<FragmentGroup.Task>> tasks = new ConcurrentHashMap<>();
+    private volatile @Nullable CarpoolException arrivalError;
 
     /** Returns the groups that were not known yet. */
     List<FragmentGroup> addGroups(List<FragmentGroup> received) {
@@ -43,7 +45,15 @@ final class WindowFragments {
 
     /** Blocks until the fragment has arrived. Throws CANNOT_CONNECT_NOW after {@link #ARRIVAL_TIMEOUT}. */
     FragmentGroup.Task getTask(int fragmentIndex) {
-        return awaitArrival(getFuture(fragmentIndex));
+        CompletableFuture<FragmentGroup.Task> task = getFuture(fragmentIndex);
+        Optional.ofNullable(arrivalError).ifPresent(task::completeExceptionally);
+        return awaitArrival(task);
+    }
+
+    /** Fails the present and future waits for fragments that have not arrived. */
+    void failArrivals(CarpoolException error) {
+        arrivalError = error;
+        tasks.values().forEach(task -> task.completeExceptionally(error));
     }
 
     /** Blocks like {@link #getTask}. */

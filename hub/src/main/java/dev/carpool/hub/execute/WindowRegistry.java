@@ -54,8 +54,14 @@ final class WindowRegistry {
             return window.state() == Future.State.SUCCESS ? Optional.of(window.resultNow()) : Optional.empty();
         }
 
+        /** Ends the waits for the leader's requests. What has arrived runs on. */
+        private void failArrivals(CarpoolException error) {
+            window.completeExceptionally(error);
+            findWindow().ifPresent(open -> open.fragments.failArrivals(error));
+        }
+
         private void close() {
-            window.completeExceptionally(Replies.createReleasedError());
+            failArrivals(Replies.createReleasedError());
             findWindow().ifPresent(HubWindow::close);
             inbox.close();
         }
@@ -82,6 +88,12 @@ final class WindowRegistry {
         if (requestTerm > term) {
             term = requestTerm;
             termStartNanos = heardAtNanos;
+            // The requests of earlier leaders are refused from now on.
+            slots.forEach((key, slot) -> {
+                if (key.term() < requestTerm) {
+                    slot.failArrivals(createNotOpenError(key.term(), key.windowId()));
+                }
+            });
         }
     }
 
@@ -109,8 +121,11 @@ final class WindowRegistry {
 
     /** Returns the window of a leader's request, and opens it if this is the first. */
     HubWindow openWindow(RunTasks request, HubWindow.Services services) {
-        checkTerm(request.term());
-        Slot slot = getSlot(request.term(), request.windowId());
+        Slot slot;
+        synchronized (this) {
+            checkTerm(request.term());
+            slot = getSlot(request.term(), request.windowId());
+        }
         if (!slot.window().isDone()) {
             slot.window().complete(new HubWindow(request, readClock(), slot.inbox(), services));
         }
@@ -119,18 +134,21 @@ final class WindowRegistry {
 
     /** Blocks until a window is open. One of an earlier leader never opens, since its requests are refused. */
     HubWindow awaitWindow(long windowTerm, long windowId) {
-        return isEarlierTerm(windowTerm)
-                ? getWindow(windowTerm, windowId)
-                : WindowFragments.awaitArrival(getSlot(windowTerm, windowId).window());
+        Slot slot;
+        synchronized (this) {
+            if (windowTerm < term) {
+                return getWindow(windowTerm, windowId);
+            }
+            slot = getSlot(windowTerm, windowId);
+        }
+        return WindowFragments.awaitArrival(slot.window());
     }
 
     synchronized HubWindow getWindow(long windowTerm, long windowId) {
         Optional<HubWindow> window =
                 Optional.ofNullable(slots.get(new Key(windowTerm, windowId))).flatMap(Slot::findWindow);
         if (window.isEmpty()) {
-            throw new CarpoolException(
-                    ErrorCode.CANNOT_CONNECT_NOW,
-                    "Window is not open: window_id=%d, request_term=%d, term=%d".formatted(windowId, windowTerm, term));
+            throw createNotOpenError(windowTerm, windowId);
         }
         return window.get();
     }
@@ -163,8 +181,10 @@ final class WindowRegistry {
         }
     }
 
-    private synchronized boolean isEarlierTerm(long requestTerm) {
-        return requestTerm < term;
+    private synchronized CarpoolException createNotOpenError(long windowTerm, long windowId) {
+        return new CarpoolException(
+                ErrorCode.CANNOT_CONNECT_NOW,
+                "Window is not open: window_id=%d, request_term=%d, term=%d".formatted(windowId, windowTerm, term));
     }
 
     /** Closing calls into the store and completes futures, so it runs outside the lock. */

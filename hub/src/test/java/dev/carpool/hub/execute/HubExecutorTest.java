@@ -387,6 +387,32 @@ class HubExecutorTest {
     }
 
     @Test
+    void aNewTermFailsARunWhoseFragmentAnotherHubNeverReceived() throws InterruptedException {
+        RunTasks tasks = createTasks("hub-2", 1, Map.of(), List.of());
+        call(
+                "hub-2",
+                HubMethods.RUN_TASKS,
+                new RunTasks(
+                        TERM,
+                        1,
+                        VERSION,
+                        false,
+                        false,
+                        0,
+                        null,
+                        tasks.siteAssignment(),
+                        Map.of(),
+                        List.of(),
+                        List.of(),
+                        tasks.shares()));
+        CompletableFuture<RunQuery.Reply> reply = startQuery(1, SUM_SQL, null);
+
+        call("hub-2", HubMethods.LIST_RUNS, new ListRuns(TERM + 1));
+
+        assertThat(((RunQuery.Failed) reply.join()).failure().message()).contains("Window is not open: window_id=1");
+    }
+
+    @Test
     void handsARunningQueryOverToTheNextLeader() throws InterruptedException {
         CompletableFuture<?> gate = new CompletableFuture<>();
         hubs.get("hub-2").readGate = gate;
@@ -492,6 +518,8 @@ class HubExecutorTest {
 
         CompletableFuture<RunQuery.Reply> reply = startQuery(2, SUM_SQL, null);
         partitionStarted.await();
+        // An earlier failover would let one read of hub-1 cover its own sites and the reassigned one.
+        waitUntil(() -> hubs.get("hub-1").readCount.get() > 0);
         assertThat(reply).isNotDone();
         List.of("hub-4", "hub-1").forEach(hub -> replaceSecondHub(hub, 2, Map.of(standby, IntRanges.of(siteId))));
 
