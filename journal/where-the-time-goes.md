@@ -179,4 +179,13 @@ bin/carpool bench-shard --directory shard --stores 8 --gap 15 --seed 5 --templat
 | Site links, MB | 101, 92, 87 | 86, 74, 75 |
 | The hub's resident memory, GB | 13.9, 12.7, 12.7 | 10.3, 9.4, 8.8 |
 
-The hub does a third of the work, and the p99 is halved. The median and the planning time are worse, which was not examined. Planning a fragment's held and other sites apart is the first suspect.
+The hub does a third of the work, and the p99 is halved. The median and the planning time are worse, and the cause is not found.
+
+The first suspect was 4c0fb67d, which plans a fragment's held and other sites apart. One profile of each side, on 4 small stores and 4 busy cores, does not support that:
+
+| | 1dfea8c0 | After 35854ba2 |
+| --- | --- | --- |
+| The leader's samples in four bursts: scheduler, cold planner, compiler | 689, 194, 1,510 | 584, 188, 1,236 |
+| The fourth burst: seconds, windows, summed planning in s | 21, 254, 1.7 | 4.6, 88, 3.8 |
+
+The planning time is wall time from a window's close, includes the resolution of its filters, and is summed over windows that overlap. It may thus rise because a faster hub lets a burst pass in fewer, larger windows. The cores were busier in the older commit's run, so this needs a quiet machine.
