@@ -30,8 +30,8 @@ Both complete runs answered every query, and passed the history check. Progress 
 - **Reruns were not why answers come late.** That was the guess, and removing them changed nothing. A chain-wide query needs the slowest of 40 sites, and the failed hubs restarted most attempts.
 - **The factor understates a handler's delay.** It measures the share of a core that the whole process gets, while a heartbeat queues behind the hub's other virtual threads. The one failure whose log was kept was such a heartbeat. A call now gets the full 16 periods while either end is starved, and the pings still detect a silent peer. This came after the runs, and is not measured.
 - **A short burst on a node's own cores counted as starvation.** The waits of all threads were summed, and divided by the run time of a mostly idle sample. 20 threads that woke together every 500 ms for 3 ms each, on two cores of their own, got a factor of 4. A real hub whose two cores were shared only with a build had 2 or 4 for about 45 of 100 s of bursts, with which its pause takes 4 to 8 s to detect. A thread's wait now counts only if it exceeds the run time of the whole process in that sample, which it cannot on cores of its own. The 20 threads now get 1, and so would every sample of that hub. The runs above were not repeated.
-- **Ratis ends a term after a pause of 1.8 s**, which its own monitor measures on the wall clock. The same setting delays a deposed leader's candidacy, so raising it slows some failovers. This is open.
-- **A TLS handshake times out after 10 s**, whatever the factor.
+- **Ratis ends a term after a pause of 1.8 s**, which its own monitor measures on the wall clock. The same setting delays a deposed leader's candidacy, so raising it slows some failovers. The monitor is now off, and a [starved leader](bugs/starved_leader_steps_down.md) keeps its term.
+- **A TLS handshake timed out after 10 s**, whatever the factor. Between nodes, it now scales.
 - **Idle costs dominate.** On 2 cores, the sites' scans and workers got about 36 CPU-seconds in the burst's first 110 s. The rest went to compilation, commits, timers and event loops, whose cost grows with the run's length. The sampler itself took about 4% of a site's samples in a profile.
 
 ## Finding where the burst waits

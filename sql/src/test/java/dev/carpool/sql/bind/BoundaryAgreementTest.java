@@ -342,6 +342,16 @@ final class BoundaryAgreementTest {
                 "UTC");
     }
 
+    /** The division by zero stands in for a recursion without an end. */
+    @ExpectedToFail(value = "exists_reads_whole_recursion", withExceptions = AssertionError.class)
+    @Test
+    void existsStopsARecursionAtItsFirstRow() {
+        assertAgreement(
+                "WITH RECURSIVE t (n) AS (SELECT 1 UNION ALL SELECT n + 1 + 0 / (5000 - n) FROM t)"
+                        + " SELECT EXISTS (SELECT FROM t WHERE n = 3)",
+                "UTC");
+    }
+
     @Test
     void lastInstantOfYear9999IsShownEastOfUtc() {
         assertAgreement("SELECT timestamptz '9999-12-31 23:59:59+00'", "Europe/Berlin");
