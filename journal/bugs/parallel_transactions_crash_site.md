@@ -12,4 +12,4 @@
 
 **Cost:** A node with a heap under 768 MiB answers 429 earlier.
 
-**Test:** `BodyBudgetTest`. It passes the heap's size to the new constructor, so the run without the fix is that of the reproduction.
+**Test:** `BodyBudgetTest`. It passes the heap's size to the new constructor, so the run without the fix is that of the reproduction. The reproduction passes with ten times its transactions and connections, 120 on 60, under the same heap. That took 12 minutes on a busy machine.

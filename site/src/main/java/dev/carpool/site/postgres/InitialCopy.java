@@ -4,9 +4,8 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.DurableFiles;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.SqlText;
-import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.storage.Database;
-import dev.carpool.storage.version.StagingTable;
+import dev.carpool.storage.version.SortedRuns;
 import dev.carpool.storage.version.StoreOptions;
 import dev.carpool.storage.version.TableLoader;
 import dev.carpool.storage.version.VersionedStore;
@@ -16,7 +15,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -88,14 +86,10 @@ final class InitialCopy implements TableLoader {
 
             return;
         }
-        List<ColumnSchema> columns = table.getSchema().columns();
-        StagingTable staging = new StagingTable(connection, columns);
-        long rowCount = new TableReader(source, options.siteId(), progress)
-                .readRows(sourceTable.get(), "true", row -> staging.append(table.storeLargeValues(columns, row)));
-        progress.accept("sorting the %d rows of %s"
-                .formatted(rowCount, sourceTable.get().getSqlName()));
-        table.insertInitialRows(connection, staging.finish());
-        staging.drop();
+        try (SortedRuns runs = new SortedRuns(connection, table, SortedRuns.MAX_ROW_COUNT)) {
+            new TableReader(source, options.siteId(), progress).readRows(sourceTable.get(), "true", runs::addRow);
+            runs.insertRun();
+        }
     }
 
     /** A slot that exists before a site's first copy may be that of another cluster. A file records the site's own attempts. */

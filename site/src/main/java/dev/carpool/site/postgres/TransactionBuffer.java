@@ -1,6 +1,8 @@
 package dev.carpool.site.postgres;
 
 import com.fasterxml.jackson.databind.MappingIterator;
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
@@ -23,6 +25,9 @@ import java.util.stream.StreamSupport;
 final class TransactionBuffer implements AutoCloseable {
     static final long MAX_BATCH_BYTES = 8 << 20;
 
+    /** A repair spills a whole table, whose JSON has ten times the size of its stored rows. */
+    private static final int COMPRESSION_LEVEL = 1;
+
     private final Path spillFile;
     private List<Change> changes = new ArrayList<>();
     private long batchBytes;
@@ -37,7 +42,8 @@ final class TransactionBuffer implements AutoCloseable {
         changes.addAll(newChanges);
         batchBytes += Change.estimateBytes(newChanges);
         if (batchBytes >= MAX_BATCH_BYTES) {
-            try (OutputStream output = new FileOutputStream(spillFile.toFile(), isSpilled)) {
+            try (OutputStream output = new ZstdOutputStreamNoFinalizer(
+                    new FileOutputStream(spillFile.toFile(), isSpilled), COMPRESSION_LEVEL)) {
                 isSpilled = true;
                 Json.MAPPER.writeValue(output, takeLastBatch());
             } catch (IOException e) {
@@ -67,8 +73,8 @@ final class TransactionBuffer implements AutoCloseable {
         }
         MappingIterator<List<Change>> batches = Json.MAPPER
                 .readerForListOf(Change.class)
-                .readValues(
-                        Json.MAPPER.createParser(Files.newInputStream(spillFile, StandardOpenOption.DELETE_ON_CLOSE)));
+                .readValues(Json.MAPPER.createParser(new ZstdInputStreamNoFinalizer(
+                        Files.newInputStream(spillFile, StandardOpenOption.DELETE_ON_CLOSE))));
         isSpilled = false;
         return Stream.concat(
                         StreamSupport.stream(Spliterators.spliteratorUnknownSize(batches, Spliterator.ORDERED), false),

@@ -74,21 +74,25 @@ public final class VersionedTable {
     /** Inserts the rows of a relation with the table's columns, sorted by date, or else by key, so that zone maps prune.
      * Many wide rows keep their order. */
     public void insertInitialRows(Connection connection, String relationSql) throws SQLException {
-        List<ColumnSchema> order = Stream.concat(schema.findDateSource().stream(), getKeyColumns().stream())
-                .filter(column -> !column.name().equals(schema.siteColumn()))
-                .distinct()
-                .toList();
-        String orderBy = order.isEmpty()
-                        || isSorted(connection, relationSql, order.getFirst())
-                        || hasManyWideRows(connection, relationSql)
-                ? ""
-                : " ORDER BY " + joinSql(order, column -> column.type().toSortKeySql(quoteIdentifier(column.name())));
         RowInserts.insertRows(
                 connection,
                 liveSql,
                 "SELECT %s, %d AS %s FROM %s"
                         .formatted(getInsertedSql(), VersionedStore.IMPORT_VERSION, ADDED, relationSql),
-                orderBy);
+                getInitialOrderSql(connection, relationSql));
+    }
+
+    /** Returns the ORDER BY clause for {@link #insertInitialRows}, or nothing if the rows need none. */
+    String getInitialOrderSql(Connection connection, String relationSql) throws SQLException {
+        List<ColumnSchema> order = Stream.concat(schema.findDateSource().stream(), getKeyColumns().stream())
+                .filter(column -> !column.name().equals(schema.siteColumn()))
+                .distinct()
+                .toList();
+        return order.isEmpty()
+                        || isSorted(connection, relationSql, order.getFirst())
+                        || hasManyWideRows(connection, relationSql)
+                ? ""
+                : " ORDER BY " + joinSql(order, column -> column.type().toSortKeySql(quoteIdentifier(column.name())));
     }
 
     /** Returns the values of a primary key that occurs more than once, as text. */

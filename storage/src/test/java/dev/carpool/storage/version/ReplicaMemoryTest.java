@@ -141,6 +141,26 @@ class ReplicaMemoryTest {
     }
 
     @Test
+    void copiesMoreRowsThanItsMemoryAndItsSpillDirectoryHold() {
+        int rowCount = 1_000_000;
+        openStore(KEYED_SCHEMA);
+        database.execute("SET max_temp_directory_size = '16MiB'; SET write_buffer_row_group_count = 1");
+        TableLoader loader = (connection, table) -> {
+            try (SortedRuns runs = new SortedRuns(connection, table, 122_880)) {
+                for (long id = 0; id < rowCount; id++) {
+                    runs.addRow(List.of("7", "" + id * 7919 % rowCount, "open", "scan ".repeat(20)));
+                }
+                runs.insertRun();
+            }
+        };
+
+        store.getLifecycle().replaceWithCopy(loader, 0, "copy");
+
+        assertThat(queryValue("count(*) || '/' || sum(id)", "true", store.getLatestCommitVersion()))
+                .isEqualTo("1000000/499999500000");
+    }
+
+    @Test
     void matchesALongValueThatAnEarlierReleaseStoredInTheTable() {
         copyRows(KEYLESS_SCHEMA, 1, _ -> List.of("7", "1", "open", createText(1)));
         database.query("INSERT INTO live.t VALUES (7, 1, 'open', ?, 1) RETURNING 1", _ -> true, createText(1));
@@ -246,14 +266,12 @@ class ReplicaMemoryTest {
         store.getLifecycle()
                 .replaceWithCopy(
                         (connection, table) -> {
-                            StagingTable staging = new StagingTable(
-                                    connection, table.getSchema().columns());
-                            for (int id = 0; id < rowCount; id++) {
-                                staging.append(
-                                        table.storeLargeValues(table.getSchema().columns(), createRow.apply(id)));
+                            try (SortedRuns runs = new SortedRuns(connection, table, SortedRuns.MAX_ROW_COUNT)) {
+                                for (int id = 0; id < rowCount; id++) {
+                                    runs.addRow(createRow.apply(id));
+                                }
+                                runs.insertRun();
                             }
-                            table.insertInitialRows(connection, staging.finish());
-                            staging.drop();
                         },
                         0,
                         "copy");
