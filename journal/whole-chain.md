@@ -77,3 +77,8 @@ The run repeats the layout, data and trace of the run at 69388869. `bench/distri
 The paused zone resumes at second 2260. One hub is paused half a second into the burst of second 2350, and every node loses power during that of second 2440. No tuning for this run used the `held-out` templates.
 
 [Where the time goes](where-the-time-goes.md#second-table-commit-4cfc6826-on-the-projects-held-out-workload) has the result. The run took about 470 core-hours.
+
+## Fourth question
+
+Is the [stall after a restart of all nodes](bugs/hub_stalls_after_restart.md) gone, and what do the hubs' new memory reservations cost the main job? The stall hit one hub of 20 after 40 minutes of load, and a small cluster
+showed only its log lines. So the third run is repeated with the same layout, data, trace and faults. No change since was tuned on its templates.
