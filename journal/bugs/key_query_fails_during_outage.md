@@ -2,7 +2,7 @@
 
 **Found by:** checking a record of clients' requests.
 
-**Symptom:** A recurring semi-join got 08006 for a whole outage, although the hubs held both of its stages at the version of its last run.
+**Symptom:** A recurring semi-join, or a top N whose candidates had changed, got 08006 for a whole outage, although the hubs held both of its stages at the version of its last run.
 
 **Cause:** The key query falls back to the offline site's last version, where it finds other keys. The hubs hold no fragment for those, and the query never tried the earlier version.
 

@@ -1,15 +1,15 @@
 # Parallel large INSERTs ended a coordinator
 
-**Found by:** testing of clients.
+**Found by:** testing of clients, which also found `parallel_parse_messages_crash_coordinator` and `one_dense_insert_crashes_coordinator`.
 
-**Symptom:** 30 connections each sent an `INSERT` of 6.2 MB, and a coordinator of 512 MiB exited with `OutOfMemoryError`.
+**Symptom:** 30 connections each sent an `INSERT` of 6.2 MB, or 40 prepared one of 1 MB, and a coordinator of 512 MiB exited with `OutOfMemoryError`.
 
-**Cause:** Large statements were parsed one at a time, but each waiting session already held its message as bytes and as text. The parsed values of statements just below 1 MiB were not limited either.
+**Cause:** Large statements were parsed one at a time, but each waiting session already held its message as bytes and as text. Statements just below 1 MiB had no limit at all, and every token had a string of its own.
 
-**Fix:** A connection reserves the memory of any message over 16 KiB before it reads the body (`MessageMemory`), so a message that does not fit waits in its socket. The limit on running `INSERT`s counts their characters, from 64 KiB on.
+**Fix:** A message of over 16 KiB counts against its user's share of `SessionMemory` before its body is read, and so do the parsed values of a long statement. One that does not fit is skipped, and its statement fails with 53200. Few long texts are parsed at a time, and short tokens share their strings.
 
-**What failed on the way:** Counting 40 times its text for every message would also cover the parser, but would let only a few long queries of a burst wait for their window together.
+**What failed on the way:** The first fix let a message wait in its socket, and held a permit while an `INSERT` ran. A tester showed that clients which stall inside a message (`stalled_sender_blocks_other_sessions`), or an `INSERT` that waits for an offline site (`waiting_insert_blocks_other_inserts`), then blocked all users past their timeouts, and that a cancelled statement committed later. It was replaced: no session waits for memory that a client or a site holds. Refusing alone still crashed, since five waiting messages and one parser's tokens exceeded the heap.
 
-**Cost:** A large message waits for those of other connections, also for a slow sender's. One user holds at most three quarters of the budget. This wait precedes the statement, so its timeout does not cover it.
+**Cost:** With a heap of 512 MiB, 25 of those 30 statements are refused, and a user has room for about three prepared statements of 1 MB of values. A client that stalls inside a message keeps three times its length of its own user's share.
 
-**Test:** `SessionMemoryTest.simultaneousLargeInsertsDoNotExhaustTheHeap` fails without the fix, and `MessageMemoryTest` shows the users' shares. In the reproduction the coordinator survives and 20 statements succeed. Its script still exits with 1, since the other 10 get 54000 at the table's stated limit of 10 million rows.
+**Test:** `SessionMemoryTest.simultaneousLargeInsertsDoNotExhaustTheHeap` failed without a fix. The reproductions of these finds pass. The two stalls have no test of their own, since their waits are gone.

@@ -6,10 +6,10 @@
 
 **Cause:** Its age was the leader's wall clock less the version, but versions follow the fastest site.
 
-**Fix:** The age counts from the versions' clock, and is at least the time since the leader chose a version at or above it.
+**Fix:** Each site that the query reads reports the age of the first commit that the version omits, as for any other answer. The age is also at least that by the versions' clock, and at most `query.max_clock_skew_s` more.
 
-**What failed on the way:** The time of the next lower version, which fresh answers use, would overstate the age of an instant by any idle period before it.
+**What failed on the way:** The first fix used only the leader's clocks, and a tester got a fresh mark again once the site's clock had been corrected (`past_answer_is_fresh_after_clock_correction`). The time of the next lower version, which fresh answers use, would overstate the age of an instant by any idle period before it.
 
-**Cost:** None.
+**Cost:** One small request beside each transfer for a past version. After a site's reboot, the age of an earlier version is overstated by that skew.
 
-**Test:** `PastVersionClockTest.versionFromAFastSiteClockAgesAndOutlivesItsLeader` fails without the fix. The reproduction passes.
+**Test:** `PastVersionClockTest.versionFromAFastSiteClockAgesAndOutlivesItsLeader` and `versionAheadOfTheKnownClocksHasTheAgeOfTheFirstOmittedCommit` fail without the fix. `HubStoreTest.pastReadChangesNothingThatIsRetained` now expects that request. Both reproductions pass.

@@ -11,7 +11,9 @@ A session tells such sites from those that it asked to leave out. So an empty an
 
 **What failed on the way:** Omitting the site silently would give two answers at one version. Listing every site that was removed since the version would mark answers that never needed it, and name sites that the user may not read.
 
+A tester broke the first fix (`fallback_omits_returned_site`): it also left out a store that had been removed and added again, and `CREATE TABLE AS` stored such a total. A returned site is now never left out, so that query waits, and saving an answer that lacks a removed site fails with 55000.
+
 **Cost:** One more resolution of the filters for each such query. An answer can now list excluded sites without `exclude`. A transaction whose first query did not read the removed site still gets 72000 for a later one that does.
 
-**Test:** `WindowSchedulerTest.answersWhileASiteIsOfflineAfterTheRemovalOfAnother` and `UnavailableSitesTest.transactionContinuesWithoutTheSitesThatWereRemovedSinceItsVersion` fail without the fix. The reproduction passes.
-The simulation's check of every answer now accepts an unrequested exclusion, but only of a site that was removed since the version, in an answer with lagging sites and no fixed version.
+**Test:** `WindowSchedulerTest.answersWhileASiteIsOfflineAfterTheRemovalOfAnother` and `UnavailableSitesTest.transactionContinuesWithoutTheSitesThatWereRemovedSinceItsVersion` fail without the fix, as do `waitsForAnOfflineSiteRatherThanLeavingOutOneThatHasReturned` and `tableReceivesNoAnswerThatLacksARemovedSite` without its correction. Both reproductions pass.
+The simulation's check of every answer now accepts an unrequested exclusion, but only of a site that was removed since the version and has not returned, in an answer with lagging sites and no fixed version.

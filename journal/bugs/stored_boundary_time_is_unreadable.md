@@ -8,7 +8,7 @@
 
 **Fix:** An instant of the years 1 to 9999 is written as PostgreSQL writes it, also on `10000-01-01` or `0001-12-31 BC`, and that text is valid input. The encoders read a time as microseconds.
 
-**What failed on the way:** Nothing. A cast of such an instant to a local `date` or `timestamp` still fails with 22008, as does `24:00` in a binary array or an expression.
+**What failed on the way:** A tester found that JSON then ended in `TBC` instead of ` BC` (`boundary_instant_has_wrong_json`), which is fixed. A cast of such an instant to a local `date` or `timestamp` still fails with 22008, as does `24:00` in a binary array or an expression.
 
 **Cost:** None.
 

@@ -58,18 +58,25 @@ final class SessionMemoryTest {
         try (ExecutorService clients = Executors.newCachedThreadPool()) {
             String url = readUrl(server) + "?preferQueryMode=simple";
             CyclicBarrier start = new CyclicBarrier(40);
-            Callable<Integer> insert = () -> {
+            Callable<String> insert = () -> {
                 try (Connection connection = DriverManager.getConnection(url, "ann", "ann");
                         Statement statement = connection.createStatement()) {
                     statement.execute("CREATE TEMP TABLE notes (id integer)");
                     start.await();
-                    return statement.executeUpdate(sql);
+                    try {
+                        return "inserted " + statement.executeUpdate(sql);
+                    } catch (SQLException e) {
+                        assertThat(statement.executeUpdate("INSERT INTO notes VALUES (2)"))
+                                .isEqualTo(1);
+                        return e.getSQLState();
+                    }
                 }
             };
 
-            for (Future<Integer> rowCount : clients.invokeAll(Collections.nCopies(start.getParties(), insert))) {
-                assertThat(rowCount.get()).isEqualTo(1);
-            }
+            assertThat(clients.invokeAll(Collections.nCopies(start.getParties(), insert)))
+                    .map(Future::get)
+                    .contains("inserted 1")
+                    .isSubsetOf("inserted 1", "53200");
         } finally {
             server.destroyForcibly().waitFor();
         }

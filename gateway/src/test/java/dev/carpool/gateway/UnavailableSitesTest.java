@@ -90,7 +90,14 @@ class UnavailableSitesTest {
                 .isFalse();
         assertThat(statement.getWarnings().getMessage()).endsWith("excluded sites [3]");
         assertThat(queryText("SELECT excluded_sites() FROM items")).isEqualTo("{3}");
-        statement.execute("CREATE TEMP TABLE saved AS SELECT id FROM items");
+    }
+
+    @Test
+    void tableReceivesNoAnswerThatLacksARemovedSite() {
+        cluster.scheduler.removedSites = IntRanges.of(3);
+
+        assertThatThrownBy(() -> statement.execute("CREATE TEMP TABLE saved AS SELECT id FROM items"))
+                .hasMessageContaining("before the removal of sites [3]");
     }
 
     @Test

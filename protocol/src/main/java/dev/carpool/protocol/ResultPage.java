@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.JsonSerializable;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
+import com.github.luben.zstd.Zstd;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
@@ -93,6 +94,10 @@ public record ResultPage(Key key, int checksum, byte[] payload) {
 
         private Rows(byte[] payload) {
             this.payload = payload;
+        }
+
+        public long getJsonLength() {
+            return Zstd.getFrameContentSize(payload);
         }
 
         @Override

@@ -130,6 +130,10 @@ public final class ClusterClock {
         return Math.max(loop.getEpochMicros(), getLatestCredibleHubMicros());
     }
 
+    public Duration getMaxSkew() {
+        return Duration.of(maxSkewMicros, ChronoUnit.MICROS);
+    }
+
     /** Returns the slowest clock among the leader's and the hubs'. */
     public long getEarliestMicros() {
         return reportsByHub.values().stream().mapToLong(this::getHubMicros).reduce(loop.getEpochMicros(), Math::min);

@@ -42,7 +42,7 @@ public final class PageCache {
         ResultPage.Key key = new ResultPage.Key(result.resultId(), pageIndex);
         List<List<@Nullable String>> rows = pages.getIfPresent(key);
         if (rows != null) {
-            if (PageReservation.hasLargePage(result)) {
+            if (PageReservation.isLarge(rows)) {
                 reservation.reservePage(result);
             }
             return rows;

@@ -3,6 +3,8 @@ package dev.carpool.coordinator.query;
 import dev.carpool.coordinator.schedule.ResultHandle;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.protocol.ResultPage;
+import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +54,10 @@ public final class PageReservation implements AutoCloseable {
         return result.maxPageBytes() > LARGE_PAGE_BYTES;
     }
 
+    static boolean isLarge(List<?> rows) {
+        return rows instanceof ResultPage.Rows page && page.getJsonLength() > LARGE_PAGE_BYTES;
+    }
+
     /** Replaces the reservation by one for any page of the result. It throws after a wait, with a code that a session retries unless the page is large. */
     void reservePage(ResultHandle result) {
         close();
@@ -80,8 +86,8 @@ public final class PageReservation implements AutoCloseable {
     }
 
     /** Call it before waiting for the client, once the page is in another budget or no longer held. */
-    public void releaseOrdinaryPage() {
-        if (ordinaryPages.equals(heldBudget)) {
+    public void releaseUnlessLarge(List<?> rows) {
+        if (!isLarge(rows)) {
             close();
         }
     }

@@ -52,11 +52,16 @@ final class AnswerWriter {
         metrics.counter("carpool.links.estimated_unshared.bytes").increment((double) attempt.unsharedBytes);
         // The age is measured after the completion time, so that it holds at that time whatever pauses in between.
         long completedAtMs = loop.getEpochMicros() / 1000;
-        long stalenessMs = Math.ceilDiv(
-                attempt.key.isPast()
-                        ? versions.getPastAgeNanos(attempt.key.version())
-                        : attempt.getAgeNanos(query, loop.getNanos()),
-                TimeUnit.MILLISECONDS.toNanos(1));
+        long ageNanos = attempt.getAgeNanos(query, loop.getNanos());
+        if (attempt.key.isPast()) {
+            // Sites do not know the age of a commit from before their reboot, but no version was further ahead of the
+            // clock.
+            ageNanos = Math.min(
+                    ageNanos,
+                    versions.getPastAgeNanos(attempt.key.version())
+                            + cluster.getClock().getMaxSkew().toNanos());
+        }
+        long stalenessMs = Math.ceilDiv(ageNanos, TimeUnit.MILLISECONDS.toNanos(1));
         return new QueryScheduler.Completion(
                 new QueryOutcome(
                         attempt.key.version(),

@@ -123,7 +123,7 @@ final class Attempt {
         unreachableSites = unreachableSites.union(confirmation.unreachableSites());
     }
 
-    /** Returns whether the attempt's result is right under a later membership: its version has the same sites, and those that it reads remain. */
+    /** Returns whether the attempt's result is right under a later membership: its version has the same sites, those that it reads remain, and none that it leaves out has returned. */
     boolean isValidUnder(Membership later) {
         IntRanges absentSites = membership
                 .findSites(key.version())
@@ -131,6 +131,7 @@ final class Attempt {
                 .intersect(later.getSitesAbsentSince(key.version()));
         return key.compiled().fragments().isEmpty()
                 || (later.findSites(key.version()).equals(membership.findSites(key.version()))
+                        && !later.getSites().subtract(membership.getSites()).intersects(key.excludedSites())
                         && !absentSites.intersects(slices.isEmpty() ? IntRanges.ALL : getSites()));
     }
 

@@ -89,7 +89,10 @@ final class AttemptTable {
 
     /** Adds an attempt that no other query joins. */
     Attempt add(Attempt.Key key, long queryId, Membership membership) {
-        Attempt attempt = new Attempt(key, queryId, versions.getChosenAtNanos(key.version()), membership);
+        long completeAtNanos = key.isPast()
+                ? loop.getNanos() - versions.getPastAgeNanos(key.version())
+                : versions.getChosenAtNanos(key.version());
+        Attempt attempt = new Attempt(key, queryId, completeAtNanos, membership);
         running.add(attempt);
         return attempt;
     }

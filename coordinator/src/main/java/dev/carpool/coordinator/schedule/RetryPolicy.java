@@ -123,8 +123,8 @@ final class RetryPolicy {
                 : unreachableSites;
     }
 
-    /** Returns the sites that the next attempt leaves out. */
-    IntRanges chooseExcludedSites(SiteOutages outages, long nowNanos) {
+    /** Returns the sites that the next attempt leaves out. A removed site that is among memberSites again is not one of them. */
+    IntRanges chooseExcludedSites(SiteOutages outages, IntRanges memberSites, long nowNanos) {
         IntRanges requestedSites = request.exclusion().isAutomatic()
                 ? outages.getUnavailableSites()
                         .subtract(outages.getReconnectingSites(nowNanos))
@@ -132,7 +132,7 @@ final class RetryPolicy {
                         .intersect(request.exclusion().sites())
                         .subtract(REFERENCE_SITE)
                 : request.exclusion().sites();
-        return requestedSites.union(removedSites);
+        return requestedSites.union(removedSites.subtract(memberSites));
     }
 
     /**

@@ -202,7 +202,7 @@ final class VersionSequence {
         }
     }
 
-    /** Returns the age of a version that a user has named. Versions follow the fastest site's clock, or one that has been set back since. */
+    /** Returns the least age of a version that a user has named. Versions follow the fastest site's clock, or one that has been set back since. */
     long getPastAgeNanos(long version) {
         Map.Entry<Long, Long> later = chosenAtNanos.ceilingEntry(version);
         return Math.max(

@@ -104,7 +104,8 @@ final class WindowBuilder {
             versions.checkPastVersion(version);
         }
         if (query.stages.getKeyVersion() == 0) {
-            query.excludedSites = query.retries.chooseExcludedSites(cluster.getOutages(), loop.getNanos());
+            query.excludedSites = query.retries.chooseExcludedSites(
+                    cluster.getOutages(), tracker.getMembership().getSites(), loop.getNanos());
         }
         dayQueries.applyCachedDays(query, version);
         Attempt attempt = attempts.joinOrAdd(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.coordinator.query.PageReservation.Budget;
 import dev.carpool.coordinator.schedule.ResultHandle;
+import dev.carpool.protocol.ResultPage;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
@@ -20,7 +21,7 @@ class PageReservationTest {
     @Test
     void largePageWaitsForTheBudgetWhileSmallPagesPass() throws Exception {
         first.reservePage(createResult(5 << 20));
-        first.releaseOrdinaryPage();
+        first.releaseUnlessLarge(createRows(5 << 20));
         FutureTask<?> secondRead = startWaitingRead(5 << 20, largePages);
 
         third.reservePage(createResult(1 << 20));
@@ -37,9 +38,23 @@ class PageReservationTest {
 
         third.reservePage(createResult(1000));
         assertThat(secondRead).isNotDone();
-        first.releaseOrdinaryPage();
+        first.releaseUnlessLarge(createRows(1 << 20));
         secondRead.get();
         checkBudgetsAreReturned();
+    }
+
+    @Test
+    void ordinaryPageOfAResultWithALargeRowKeepsNoReservation() {
+        first.reservePage(createResult(5 << 20));
+        first.releaseUnlessLarge(createRows(1 << 20));
+
+        assertThat(largePages.availableKib().availablePermits()).isEqualTo(largePages.maxKib());
+    }
+
+    private static List<List<String>> createRows(int valueLength) {
+        ResultPage.Key key = new ResultPage.Key("result", 0);
+        return ResultPage.create(key, 0, ResultPage.encodeRows(List.of(List.of("x".repeat(valueLength)))))
+                .decodeRows(key, 0);
     }
 
     private FutureTask<?> startWaitingRead(int pageBytes, Budget budget) throws InterruptedException {

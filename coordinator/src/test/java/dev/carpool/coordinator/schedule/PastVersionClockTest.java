@@ -36,6 +36,15 @@ class PastVersionClockTest {
         assertThat(runPastQuery(version).outcome.resultNow().stalenessMs()).isBetween(60_000L, 80_000L);
     }
 
+    /** The leader has seen neither the site's clock nor the version. */
+    @Test
+    void versionAheadOfTheKnownClocksHasTheAgeOfTheFirstOmittedCommit() {
+        simulation.hubs.siteClockOffsets.put(3, Duration.ofMinutes(5));
+        long version = simulation.loop.getEpochMicros() + TimeUnit.MINUTES.toMicros(3);
+
+        assertThat(runPastQuery(version).outcome.resultNow().stalenessMs()).isBetween(120_000L, 130_000L);
+    }
+
     private Submission runPastQuery(long version) {
         simulation.isPast = true;
         Submission submission = simulation.submit(

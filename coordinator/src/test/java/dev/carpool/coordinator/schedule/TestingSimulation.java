@@ -309,6 +309,7 @@ final class TestingSimulation {
                     ? membership
                             .getSitesAbsentSince(answer.version())
                             .intersect(membership.findSites(answer.version()).orElseThrow())
+                            .subtract(membership.getSites())
                             .intersect(outcome.excludedSites())
                     : IntRanges.EMPTY;
             assertThat(outcome.excludedSites())

@@ -519,6 +519,23 @@ class WindowSchedulerTest {
     }
 
     @Test
+    void waitsForAnOfflineSiteRatherThanLeavingOutOneThatHasReturned() {
+        runQuery(0);
+        simulation.hubs.setSiteOffline(4, true);
+        simulation.runFor(Duration.ofSeconds(90));
+        simulation.changeMembership(IntRanges.of(3), Set.of());
+        simulation.changeMembership(IntRanges.EMPTY, Set.of());
+
+        Submission submission = simulation.submit("SELECT 2", Sites.ALL);
+        simulation.runFor(Duration.ofMinutes(1));
+        assertThat(submission.outcome).isNotDone();
+
+        simulation.hubs.setSiteOffline(4, false);
+        simulation.runFor(Duration.ofSeconds(20));
+        assertThat(submission.outcome.resultNow().excludedSites()).isEqualTo(IntRanges.EMPTY);
+    }
+
+    @Test
     void datesTheOutagesFromTheLossOfTheLastHub() {
         runQuery(0);
         long crashMs = simulation.loop.getEpochMicros() / 1000;

@@ -10,7 +10,9 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Splits a statement into tokens by PostgreSQL's lexical rules, with {@code standard_conforming_strings} on. */
 public final class Lexer {
+    private static final int MAX_UNSHARED_TOKEN_COUNT = 10_000;
+    private static final int MAX_SHARED_LENGTH = 3;
+
     private static final int MAX_OPERATOR_LENGTH = 63;
     private static final String OPERATOR_CHARACTERS = "+-*/<>=~!@#%^&|`?";
     private static final Pattern NUMBER = Pattern.compile("(\\d+(\\.(?!\\.)\\d*)?|\\.\\d+)([eE][-+]?\\d+)?");
@@ -40,8 +45,20 @@ public final class Lexer {
     public static List<Token> tokenize(String sql) {
         Lexer lexer = new Lexer(checkCharacters(sql));
         List<Token> tokens = new ArrayList<>();
+        Map<String, String> shortTexts = new HashMap<>();
         for (Token token = lexer.readToken(); token.type() != Token.Type.END; token = lexer.readToken()) {
-            tokens.add(token);
+            // The millions of tokens of a bulk INSERT are mostly commas and short values, whose strings would take most
+            // of the heap.
+            boolean isShared =
+                    tokens.size() > MAX_UNSHARED_TOKEN_COUNT && token.text().length() <= MAX_SHARED_LENGTH;
+            tokens.add(
+                    isShared
+                            ? new Token(
+                                    token.type(),
+                                    shortTexts.computeIfAbsent(token.text(), text -> text),
+                                    token.start(),
+                                    token.end())
+                            : token);
         }
         return Collections.unmodifiableList(tokens);
     }

@@ -4,15 +4,24 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.gateway.types.BinaryFormat;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** A message from a client, read field by field. Reading past its end is a PROTOCOL_VIOLATION. */
 final class FrontendMessage {
     private final char type;
     private final ByteBuffer body;
+    private @Nullable CarpoolException error;
 
     FrontendMessage(char type, byte[] body) {
         this.type = type;
         this.body = ByteBuffer.wrap(body);
+    }
+
+    /** Returns a message that throws {@code error} at its first field, which fails its statement and keeps the connection. */
+    static FrontendMessage ofDiscardedBody(char type, CarpoolException error) {
+        FrontendMessage message = new FrontendMessage(type, new byte[0]);
+        message.error = error;
+        return message;
     }
 
     char getType() {
@@ -45,6 +54,9 @@ final class FrontendMessage {
     }
 
     ByteBuffer readBytes(int length) {
+        if (error != null) {
+            throw error;
+        }
         if (length < 0 || length > body.remaining()) {
             throw new CarpoolException(
                     ErrorCode.PROTOCOL_VIOLATION,

@@ -13,6 +13,7 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongConsumer;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +21,14 @@ import org.jspecify.annotations.Nullable;
 /** The framing of the PostgreSQL protocol over a blocking socket. A write blocks while the client does not read. */
 final class MessageStream {
     private static final int MAX_HANDSHAKE_MESSAGE_LENGTH = 10_000;
-    static final int MAX_MESSAGE_LENGTH = 8 << 20;
+    private static final int MAX_MESSAGE_LENGTH = 8 << 20;
     private static final int LOOKAHEAD_LENGTH = 4096;
+
+    /** A session whose user has no memory left can still send the statements that release some. */
+    private static final int MAX_UNCOUNTED_LENGTH = 16 << 10;
+
+    /** A message is held as its body and as text, and once more while that is decoded. */
+    private static final long COPY_COUNT = 3;
 
     private final Socket plainSocket;
     /** Fair, so that the last message precedes the session's next one. */
@@ -31,7 +38,8 @@ final class MessageStream {
     private DataInputStream input;
     private OutputStream output;
     private @Nullable CarpoolException framingError;
-    private MessageMemory.@Nullable Reservation reservation;
+    private LongConsumer memory = _ -> {};
+    private long countedBytes;
     private int maxMessageLength = MAX_HANDSHAKE_MESSAGE_LENGTH;
 
     private interface OutputAction {
@@ -62,14 +70,14 @@ final class MessageStream {
         maxMessageLength = MAX_MESSAGE_LENGTH;
     }
 
-    /** Counts each later message until the next one is read. */
-    void setReservation(MessageMemory.Reservation newReservation) {
-        reservation = newReservation;
+    /** Counts each later message until the next one is read. {@code addBytes} throws if it does not fit, and a negative number releases bytes. */
+    void setMemory(LongConsumer addBytes) {
+        memory = addBytes;
     }
 
     /** Reads one of the first messages of a connection, which have no type byte. */
     FrontendMessage readStartupMessage() throws IOException {
-        return new FrontendMessage('\0', readBody());
+        return new FrontendMessage('\0', readBody(readLength()));
     }
 
     /** After an invalid length every call throws, since the next bytes are a body that must not be read as messages. */
@@ -77,11 +85,20 @@ final class MessageStream {
         if (framingError != null) {
             throw framingError;
         }
-        if (reservation != null) {
-            reservation.close();
-        }
+        memory.accept(-countedBytes);
+        countedBytes = 0;
         char type = (char) input.readUnsignedByte();
-        return new FrontendMessage(type, readBody());
+        int length = readLength();
+        if (length > MAX_UNCOUNTED_LENGTH) {
+            try {
+                memory.accept(COPY_COUNT * length);
+            } catch (CarpoolException e) {
+                input.skipNBytes(length);
+                return FrontendMessage.ofDiscardedBody(type, e);
+            }
+            countedBytes = COPY_COUNT * length;
+        }
+        return new FrontendMessage(type, readBody(length));
     }
 
     /** Returns whether the client has closed the connection, without consuming input. */
@@ -156,7 +173,7 @@ final class MessageStream {
         }
     }
 
-    private byte[] readBody() throws IOException {
+    private int readLength() throws IOException {
         int length = input.readInt();
         if (length < Integer.BYTES || length > maxMessageLength) {
             framingError = new CarpoolException(
@@ -164,11 +181,12 @@ final class MessageStream {
                     "invalid message length %d; the limit is %d".formatted(length, maxMessageLength));
             throw framingError;
         }
-        if (reservation != null) {
-            reservation.reserveMessage(length);
-        }
-        byte[] body = input.readNBytes(length - Integer.BYTES);
-        if (body.length < length - Integer.BYTES) {
+        return length - Integer.BYTES;
+    }
+
+    private byte[] readBody(int length) throws IOException {
+        byte[] body = input.readNBytes(length);
+        if (body.length < length) {
             throw new EOFException();
         }
         return body;

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,16 +39,15 @@ final class QueryProtocol {
 
     private static final Pattern INSERT_KEYWORD = Pattern.compile("(?i)insert\\s+into");
 
-    private static final int MAX_UNCOUNTED_INSERT_LENGTH = 64 << 10;
+    /** The tokens of the largest message can take 300 MiB. */
+    private static final Semaphore LARGE_INSERTS =
+            new Semaphore(Math.toIntExact(1 + (Runtime.getRuntime().maxMemory() >> 31)), true);
 
-    /** In characters. The tokens of the largest message can take 300 MiB, and its values stay on the heap while it runs. */
-    private static final Semaphore INSERT_TEXTS = new Semaphore(
-            Math.clamp(
-                    MessageStream.MAX_MESSAGE_LENGTH
-                            * (1 + (Runtime.getRuntime().maxMemory() >> 31)),
-                    1,
-                    Integer.MAX_VALUE),
-            true);
+    private static final int MIN_LONG_SQL_LENGTH = 64 << 10;
+
+    /** Those of any other text can take 40 MiB. A permit ends before the statement runs, so no client or site can hold it. */
+    private static final Semaphore LONG_TEXT_PARSERS =
+            new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() >> 29, 1, 1024), true);
 
     private final MessageStream stream;
     private final Session session;
@@ -72,14 +72,7 @@ final class QueryProtocol {
      */
     void serveMessages() throws IOException {
         sendReadyForQuery();
-        try (MessageMemory.Reservation reservation = MessageMemory.PROCESS.createReservation(
-                Objects.requireNonNull(reportedSettings.get("session_authorization")))) {
-            stream.setReservation(reservation);
-            handleMessages();
-        }
-    }
-
-    private void handleMessages() throws IOException {
+        stream.setMemory(session::addMemory);
         boolean isIdle = true;
         while (true) {
             FrontendMessage message = stream.readMessage();
@@ -148,28 +141,39 @@ final class QueryProtocol {
         latestSql = sql;
         session.getStatements().remove("");
         session.getPortals().remove("");
-        if (sql.length() <= MAX_UNCOUNTED_INSERT_LENGTH
-                || !INSERT_KEYWORD.matcher(sql).find()) {
-            QueryRequest.checkSqlLength(sql);
-            executeStatements(sql);
-            return;
-        }
-        INSERT_TEXTS.acquireUninterruptibly(sql.length());
-        try {
-            if (sql.length() > QueryRequest.MAX_SQL_LENGTH) {
-                executeLargeInsert(sql);
-            } else {
-                executeStatements(sql);
+        if (sql.length() > QueryRequest.MAX_SQL_LENGTH) {
+            stream.write(new BackendMessage('C')
+                    .addString(executeLargeInsert(sql).tag().apply(0L)));
+        } else if (sql.length() < MIN_LONG_SQL_LENGTH) {
+            executeStatements(StatementParser.parseSources(sql));
+        } else {
+            List<StatementSource> sources = callParser(sql, () -> StatementParser.parseSources(sql));
+            long byteCount = sources.stream()
+                    .mapToLong(StatementSource::estimateParsedBytes)
+                    .sum();
+            session.addMemory(byteCount);
+            try {
+                executeStatements(sources);
+            } finally {
+                session.addMemory(-byteCount);
             }
-        } finally {
-            INSERT_TEXTS.release(sql.length());
         }
     }
 
-    private void executeStatements(String sql) throws IOException {
-        for (Iterator<StatementSource> statements =
-                        StatementParser.parseSources(sql).iterator();
-                statements.hasNext(); ) {
+    private static <T> T callParser(String sql, Supplier<T> parser) {
+        if (sql.length() < MIN_LONG_SQL_LENGTH) {
+            return parser.get();
+        }
+        LONG_TEXT_PARSERS.acquireUninterruptibly();
+        try {
+            return parser.get();
+        } finally {
+            LONG_TEXT_PARSERS.release();
+        }
+    }
+
+    private void executeStatements(List<StatementSource> sources) throws IOException {
+        for (Iterator<StatementSource> statements = sources.iterator(); statements.hasNext(); ) {
             StatementSource source = statements.next();
             SessionStatement statement = source.statement();
             session.startStatement(source);
@@ -185,12 +189,21 @@ final class QueryProtocol {
         }
     }
 
-    private void executeLargeInsert(String sql) throws IOException {
-        StatementSource source = StatementParser.parseLargeInsert(sql);
-        session.startStatement(source);
-        Result result = session.executeStatement(source.statement(), List.of());
+    private Result executeLargeInsert(String sql) {
+        if (!INSERT_KEYWORD.matcher(sql).find()) {
+            QueryRequest.checkSqlLength(sql);
+        }
+        Result result;
+        LARGE_INSERTS.acquireUninterruptibly();
+        try {
+            StatementSource source = StatementParser.parseLargeInsert(sql);
+            session.startStatement(source);
+            result = session.executeStatement(source.statement(), List.of());
+        } finally {
+            LARGE_INSERTS.release();
+        }
         session.commitImplicitTransaction();
-        stream.write(new BackendMessage('C').addString(result.tag().apply(0L)));
+        return result;
     }
 
     private void handleParse(FrontendMessage message) throws IOException {
@@ -204,7 +217,17 @@ final class QueryProtocol {
         if (name.isEmpty()) {
             session.getStatements().remove(name);
         }
-        session.getStatements().add(name, session.prepareStatement(sql, declaredTypes));
+        StatementSource source = callParser(sql, () -> StatementParser.parsePrepared(sql));
+        // The description can wait for the leader, and the parsed statement is on the heap meanwhile.
+        long byteCount = sql.length() < MIN_LONG_SQL_LENGTH ? 0 : source.estimateParsedBytes();
+        session.addMemory(byteCount);
+        PreparedQuery prepared;
+        try {
+            prepared = session.describeStatement(source, declaredTypes);
+        } finally {
+            session.addMemory(-byteCount);
+        }
+        session.getStatements().add(name, prepared);
         stream.write(new BackendMessage('1'));
     }
 

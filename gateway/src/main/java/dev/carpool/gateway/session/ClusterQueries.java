@@ -156,9 +156,13 @@ final class ClusterQueries {
                 description,
                 settings.getTimeoutMs(),
                 FIRST_RUN);
-        return snapshotPolicy.getAsOfVersion() != 0
+        Result result = snapshotPolicy.getAsOfVersion() != 0
                 ? query.get()
                 : transaction.getRelations().callQuery(query);
+        if (isSaved && result.rows() instanceof RowIterator rows) {
+            snapshotPolicy.checkSavedAnswer(rows.success.answer(), description);
+        }
+        return result;
     }
 
     /**
@@ -486,7 +490,7 @@ final class ClusterQueries {
         @Override
         public List<List<@Nullable String>> readPage(int index) {
             List<List<@Nullable String>> page = fetchPage(index);
-            reservation.releaseOrdinaryPage();
+            reservation.releaseUnlessLarge(page);
             return page;
         }
 
@@ -497,7 +501,7 @@ final class ClusterQueries {
         private void readBatch() {
             List<List<@Nullable String>> page = service.getPageCache()
                     .getPage(success.answer().result(), pageIndex, reservation, () -> fetchPage(pageIndex));
-            reservation.releaseOrdinaryPage();
+            reservation.releaseUnlessLarge(page);
             pageRowCount = page.size();
             int endIndex = rowIndex;
             for (long byteCount = 0; endIndex < page.size() && byteCount < MAX_BATCH_BYTES; endIndex++) {

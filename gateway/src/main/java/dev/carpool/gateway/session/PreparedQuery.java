@@ -34,20 +34,11 @@ public record PreparedQuery(
         return source.messageSql().length();
     }
 
-    /**
-     * The text is held twice: as the message, and as the query or its comments. Any other statement is parsed, and holds a
-     * string or a list for each element of its lists, such as the values of an INSERT.
-     */
+    /** The text is held twice: as the message, and as the query or its comments. */
     long estimateHeapBytes() {
         String sql = source.messageSql();
-        long elementCount = statement() instanceof SessionStatement.Query
-                ? 0
-                : source.statementSql()
-                        .chars()
-                        .filter(character -> character == ',' || character == '(')
-                        .count();
         return 256
-                + 64 * elementCount
+                + source.estimateParsedBytes()
                 + (sql.chars().allMatch(character -> character <= 0xFF) ? 2L : 4L) * sql.length()
                 + 32L * parameterTypes.size()
                 + (fields == null ? 0 : 96L * fields.size());

@@ -234,14 +234,9 @@ public final class Session implements AutoCloseable {
         }
     }
 
-    /** Parses and describes one statement, without running it. */
-    public PreparedQuery prepareStatement(String sql, List<@Nullable WireType> declaredTypes) {
-        List<StatementSource> parsed = StatementParser.parseSources(sql);
-        if (parsed.size() > 1) {
-            throw new CarpoolException(
-                    ErrorCode.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
-        }
-        return describeStatement(parsed.getFirst(), declaredTypes);
+    /** Counts memory that the connection holds. Throws OUT_OF_MEMORY if it does not fit; a negative number releases some. */
+    public void addMemory(long byteCount) {
+        memory.addBytes(byteCount);
     }
 
     /** Returns the fields of a new portal. Those of FETCH and EXECUTE are the current ones of their target. */
@@ -251,7 +246,7 @@ public final class Session implements AutoCloseable {
                 : prepared.fields();
     }
 
-    PreparedQuery describeStatement(StatementSource source, List<@Nullable WireType> declaredTypes) {
+    public PreparedQuery describeStatement(StatementSource source, List<@Nullable WireType> declaredTypes) {
         SessionStatement statement = source.statement();
         checkUsable(statement);
         List<Argument> placeholders =

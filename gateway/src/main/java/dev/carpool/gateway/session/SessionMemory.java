@@ -7,7 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Bounds the heap that all sessions hold in prepared statements, portals and the rows of catalog queries. A user may
+ * Bounds the heap that all sessions hold in messages, prepared statements, portals and the rows of catalog queries. A user may
  * take three quarters of what the others leave. It is thread-safe.
  */
 final class SessionMemory {
@@ -63,7 +63,7 @@ final class SessionMemory {
         if (addedBytes > 0 && userBytes + addedBytes > limitBytes) {
             throw new CarpoolException(
                     ErrorCode.OUT_OF_MEMORY,
-                    "the prepared statements, cursors and catalog results of user \"%s\" exceed %d KiB at this coordinator; close some of them"
+                    "the running and prepared statements, cursors and catalog results of user \"%s\" exceed %d KiB at this coordinator; close some of them"
                             .formatted(userName, limitBytes >> 10));
         }
         totalBytes += addedBytes;

@@ -35,6 +35,18 @@ record SnapshotPolicy(SessionSettings settings, SessionTransaction transaction) 
         return SiteExclusion.ofSites(transaction.getPinnedExcludedSites());
     }
 
+    /** Throws if an answer lacks sites that were removed since its version. A table could not show that. */
+    void checkSavedAnswer(QueryOutcome answer, Supplier<QueryDescription> description) {
+        if (!answer.excludedSites().isEmpty() && !description.get().inputs().isEmpty()) {
+            throw new CarpoolException(
+                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "an offline site holds the snapshot at version %d, before the removal of sites %s. Its answers cannot be saved in a table"
+                            .formatted(
+                                    answer.snapshotVersion(),
+                                    answer.excludedSites().stream().boxed().toList()));
+        }
+    }
+
     /** Returns whether the user's defaults left out sites from an answer that has no row to show them. */
     boolean hidesExcludedSites(QueryOutcome answer, SiteExclusion exclusion, Supplier<QueryDescription> description) {
         return !answer.excludedSites().isEmpty()

@@ -57,6 +57,16 @@ public final class StatementParser {
         return parseStatements(sql);
     }
 
+    /** Parses the text of a Parse message. */
+    public static StatementSource parsePrepared(String sql) {
+        List<StatementSource> parsed = parseSources(sql);
+        if (parsed.size() > 1) {
+            throw new CarpoolException(
+                    ErrorCode.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
+        }
+        return parsed.getFirst();
+    }
+
     /** Parses a text above {@link QueryRequest#MAX_SQL_LENGTH}, which must be one INSERT with a VALUES list, as bulk loaders send it. */
     public static StatementSource parseLargeInsert(String sql) {
         List<StatementSource> statements = parseStatements(sql);

@@ -20,6 +20,17 @@ public record StatementSource(
         this(statement, sql, sql, "", "");
     }
 
+    /** A query stays text. Any other statement holds a string or a list for each element of its lists, such as the values of an INSERT. */
+    public long estimateParsedBytes() {
+        return statement instanceof SessionStatement.Query
+                ? 0
+                : 64
+                        * statementSql
+                                .chars()
+                                .filter(character -> character == ',' || character == '(')
+                                .count();
+    }
+
     /**
      * Takes the comments between the statement of tokens[start, end) and the semicolons around it. Those after the last
      * semicolon belong to the last statement.

@@ -67,10 +67,16 @@ final class PastSiteReader implements SiteInputReader {
     private SiteReader.SiteInput fetchInput(int siteId, IntRanges dates) {
         CompletableFuture<SiteGateway.Transfer> request =
                 gateway.fetch(siteId, definition, dates, 0, context.version(), context.getQueryIds(siteId));
+        // The version's number tells its age only if the site's clock was right.
+        CompletableFuture<SiteGateway.SiteAdvance> confirmation =
+                gateway.advance(siteId, context.version(), context.version(), Map.of(), context.getQueryIds(siteId));
         SiteGateway.Transfer transfer;
+        long completeAtNanos;
         try {
             transfer = context.await(request);
+            completeAtNanos = context.await(confirmation).completeAtNanos();
         } finally {
+            confirmation.cancel(false);
             request.cancel(false);
         }
         context.recordAggregateRows(siteId, transfer.getByteCount(), transfer.estimatePlainBytes());
@@ -84,8 +90,7 @@ final class PastSiteReader implements SiteInputReader {
         return new SiteReader.SiteInput(
                 Optional.empty(),
                 Optional.of(new AggregateRowInput(siteId, new SiteRows(List.of(aggregateRows), null, dates))),
-                // The leader computes the age of such an answer from its version.
-                new Freshness(System.nanoTime(), 0, IntRanges.EMPTY),
+                new Freshness(completeAtNanos, 0, IntRanges.EMPTY),
                 true);
     }
 }

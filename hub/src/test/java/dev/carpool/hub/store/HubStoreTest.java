@@ -122,7 +122,8 @@ class HubStoreTest {
 
         assertThat(hub.store.getSites().getSite(1).store().getState()).isSameAs(state);
         assertThat(hub.store.getRetained()).isEqualTo(retained);
-        assertThat(hub.gateway.advances).isEmpty();
+        // Each site only confirms the version, which gives its age.
+        assertThat(hub.gateway.advances).isNotEmpty().allMatch(Map::isEmpty);
         assertThat(hub.gateway.columnRequests).isEmpty();
     }
 

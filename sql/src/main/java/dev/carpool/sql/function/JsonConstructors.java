@@ -104,8 +104,9 @@ final class JsonConstructors {
             case Double number when !Double.isFinite(number) -> JsonText.quoteString(number.toString());
             case Number _ -> Values.formatOutput(value, type, zone);
             case LocalDateTime _ ->
-                JsonText.quoteString(
-                        Values.formatOutput(value, type, zone).replace(' ', 'T').replaceFirst("[-+]\\d\\d$", "$0:00"));
+                JsonText.quoteString(Values.formatOutput(value, type, zone)
+                        .replaceFirst(" ", "T")
+                        .replaceFirst("[-+]\\d\\d(?=( BC)?$)", "$0:00"));
             default ->
                 Types.isJson(type) ? value.toString() : JsonText.quoteString(Values.formatOutput(value, type, zone));
         };

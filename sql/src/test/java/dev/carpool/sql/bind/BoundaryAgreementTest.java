@@ -360,7 +360,7 @@ final class BoundaryAgreementTest {
     @Test
     void firstInstantOfYear1IsShownWestOfUtc() {
         assertAgreement(
-                "SELECT t, t::text, t::text::timestamptz = t, ARRAY[t] FROM (SELECT timestamptz '0001-01-01 00:00:00+00') s(t)",
+                "SELECT t, t::text, t::text::timestamptz = t, ARRAY[t], to_json(t) FROM (SELECT timestamptz '0001-01-01 00:00:00+00') s(t)",
                 "America/New_York");
     }
 
