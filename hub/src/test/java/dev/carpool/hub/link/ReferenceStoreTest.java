@@ -227,6 +227,7 @@ class ReferenceStoreTest {
     void aHubWithoutTheHistoryTakesAnOldVersionFromAnother(@TempDir Path directory) throws IOException {
         cluster.close();
         cluster = new TestingLinkCluster(directory, new Settings(Map.of("transfer.max_mib", "1")));
+        cluster.stopClock();
         long changeVersion = commitProducts(0);
         long oldVersion = cluster.commit(0, List.of(upsert("suppliers", 1, "NL")));
         List<List<String>> expected = readRows(0, "products", oldVersion);

@@ -110,6 +110,11 @@ final class TestingLinkCluster implements AutoCloseable {
                 && getGateway(1).getStatistics().size() == 2);
     }
 
+    /** No timeout of a hub expires afterwards, however slow the machine is. */
+    void stopClock() {
+        clock.close();
+    }
+
     SiteGateway getGateway(int hubIndex) {
         return hubs.get(hubIndex).links().getGateway();
     }
