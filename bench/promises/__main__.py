@@ -47,6 +47,9 @@ def get_tuning(arguments: argparse.Namespace) -> dict[str, str]:
 
 def create_load(client: Client, arguments: argparse.Namespace, has_shared_clock: bool) -> Load:
     client.api.wait_until_healthy(list(client.api.roles))
+    # A staged upgrade keeps the older release's settings.
+    is_untuned = getattr(arguments, "default_settings", False) or getattr(arguments, "offline_site", None) is not None
+    unused_paths = [*arguments.unused_paths, *(fast_paths.TUNED_PATHS if is_untuned else ())]
     options = LoadOptions(
         arguments.seed,
         arguments.seconds,
@@ -57,7 +60,7 @@ def create_load(client: Client, arguments: argparse.Namespace, has_shared_clock:
         has_shared_clock,
         arguments.max_wait_seconds,
         arguments.allow_refusals,
-        [name for name in fast_paths.REQUIRED_COUNTERS if name not in arguments.unused_paths],
+        [name for name in fast_paths.REQUIRED_COUNTERS if name not in unused_paths],
     )
     load = Load(client, options)
     if not getattr(arguments, "upgrade_from", None):
