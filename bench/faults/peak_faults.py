@@ -118,14 +118,15 @@ def count_answerable_queries(cluster: Cluster, name: str, queries: Sequence[Quer
 
 
 def fail_zones(cluster: Cluster, burst_indexes: Iterator[int]) -> Iterator[Case]:
-    """The leader fails together with one zone's hubs. The earlier results are read while they are still down."""
+    """The leader fails together with one zone's hubs. While they are down, the control's results are read and its burst is repeated."""
     yield from warm_up(cluster, itertools.islice(burst_indexes, WARM_UP_BURST_COUNT))
     options = ["--timeout", OFFLINE_TIMEOUT_S]
     for suffix, zone, fault in (("killed", "zone-1", kill_nodes), ("cut-off", "zone-2", cut_off_nodes)):
         name = f"{cluster.directory.name}-{suffix}"
+        control_index = next(burst_indexes)
         with cluster.shape_link(SITE_ID, CUT_LINK):
             with measure_bytes(cluster) as control_counts:
-                with Replay(cluster, f"{name}-control", DETECTION_S, [DETECTION_S], options=options, burst_index=next(burst_indexes)) as control:
+                with Replay(cluster, f"{name}-control", DETECTION_S, [DETECTION_S], options=options, burst_index=control_index) as control:
                     pass
             control.case.figures |= control_counts
             control.case.figures["p99_wait_s"] = round(get_p99_wait_s([each for each in control.get_queries(BURST_PREFIX) if each.answer]), 2)
@@ -137,11 +138,18 @@ def fail_zones(cluster: Cluster, burst_indexes: Iterator[int]) -> Iterator[Case]
                     outage.enter_context(fault(cluster, names))
                 coordinator = next(each for each in cluster.get_names("coordinator") if each not in names)
                 replay.require_same_outcomes(coordinator, control.get_queries())
+                with Replay(cluster, f"{name}-control-repeated", 1, [0], options=options, burst_index=control_index) as repetition:
+                    pass
             save_transfers(cluster, name)
             time.sleep(OUTAGE_S)
             answerable_count = count_answerable_queries(cluster, f"{name}-repeated", replay.get_failed_queries())
         case = replay.case
         case.figures |= byte_counts
+        case.misses += repetition.case.misses
+        answered_texts = {query.sql for query in control.get_queries() if query.answer}
+        failures = [*replay.get_failed_queries(), *repetition.get_failed_queries()]
+        case.require(answered_texts, "the control answers a query")
+        case.require_at_most("failures_that_the_control_answered", sum(query.sql in answered_texts for query in failures), 0)
         case.require_at_most("failures_that_succeed_with_the_zone", answerable_count, 0)
         case.require_at_most("p99_wait_s", get_p99_wait_s([each for each in replay.get_queries(BURST_PREFIX) if each.answer]), 10)
         case.require(not byte_counts["repeated_column_bytes"], "no column is sent again")

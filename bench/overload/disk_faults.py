@@ -13,7 +13,7 @@ from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
-from local_cluster import LocalCluster, add_cluster_arguments, describe_outcome, measure_wait_seconds, print_figures
+from local_cluster import Json, LocalCluster, add_cluster_arguments, describe_outcome, measure_wait_seconds, print_figures, wait_until
 
 FAULT_DURATION_S = 15
 BLOCK_BYTES = 4096
@@ -79,7 +79,7 @@ def report_recovery(cluster: LocalCluster, case: str, name: str, outcomes: Count
         60,
     )
     print_figures(case, outcomes=outcomes, health=health, recovery_s=recovery_s and round(recovery_s, 1))
-    cluster.require(recovery_s is not None, f"{case}: the node recovers within 60 s")
+    cluster.require(recovery_s is not None, f"{case}: the node recovers within 60 s: {cluster.send_request(name, '/health')}")
 
 
 def run_case(cluster: LocalCluster, name: str, corrupt_pattern: str | None) -> None:
@@ -101,6 +101,10 @@ def run_case(cluster: LocalCluster, name: str, corrupt_pattern: str | None) -> N
         cluster.require(outcomes["corrupted_bytes"] > 0, f"{case}: the pattern matches a file")
 
 
+def is_exact_or_error(outcome: Json, expected_rows: Json) -> bool:
+    return outcome["rows"] == expected_rows if describe_outcome(outcome) == "succeeded" else describe_outcome(outcome) != ""
+
+
 def corrupt_site_database(cluster: LocalCluster) -> None:
     """This loses data, so it runs last. With sharing=none, the hubs cannot answer for the site."""
     sql = "SELECT count(DISTINCT md5({}::text)) FROM sales"
@@ -110,9 +114,17 @@ def corrupt_site_database(cluster: LocalCluster) -> None:
     corrupt_files(Path(cluster.get_node("site-1")["data_directory"]), "site.duckdb")
     # A site reads its tables when it starts, so it can still answer from its buffer cache.
     cached = cluster.run_query(sql.format("(sold_at + interval '1 day')"), 20_000)
-    is_right = cached["rows"] == expected_rows if describe_outcome(cached) == "succeeded" else describe_outcome(cached) != ""
-    cluster.require(is_right, "a query over a corrupt, open site.duckdb gets the exact answer or an error")
+    cluster.require(is_exact_or_error(cached, expected_rows), "a corrupt, open site.duckdb gives the exact answer or an error")
     cluster.kill("site-1")
+    with contextlib.suppress(RuntimeError):
+        cluster.start("site-1")
+    with contextlib.suppress(TimeoutError, ProcessLookupError):
+        wait_until(lambda: cluster.get_pid("site-1") and cluster.is_healthy("site-1"), "the site's health", 60, 0.5)
+    restarted = cluster.run_query(sql.format("(sold_at + interval '2 days')"), 20_000)
+    print_figures("site-1 corrupt site.duckdb beside its segments", outcome=describe_outcome(restarted))
+    cluster.require(is_exact_or_error(restarted, expected_rows), "a restart with the segments gives the exact answer or an error")
+    with contextlib.suppress(ProcessLookupError):
+        cluster.kill("site-1")
     # The segments would answer the query without the database.
     shutil.rmtree(Path(cluster.get_node("site-1")["data_directory"]) / "segments")
     with contextlib.suppress(RuntimeError):

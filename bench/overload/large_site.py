@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Generates and imports one large store, restarts it, and replays the dashboards workload on an empty hub while it commits.
 
-It then empties the hub again, and times the roll-ups of a cold burst of --burst-size queries.
+It then empties the hub and restarts the store again, and times the roll-ups of a cold burst of --burst-size queries.
 Each step is skipped if an earlier run has left its output in --data or --directory. The store's generated files are
 deleted once they are imported. The site has its default limits: a heap of 1 GiB, and 2 GiB for DuckDB.
 """
@@ -85,19 +85,21 @@ def is_idle(cluster: LocalCluster, name: str) -> bool:
     return cluster.get_cpu_seconds(name) - cpu_before_s < 0.15
 
 
-def restart_empty_hub(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
+def restart_cold_nodes(cluster: LocalCluster, arguments: argparse.Namespace) -> float:
+    """Gives the hub an empty disk, and the site none of its files in memory. Returns the monotonic time of the site's start."""
     cluster.kill(HUB)
     shutil.rmtree(get_data_directory(cluster, HUB) / "retained", ignore_errors=True)
     start_node(cluster, HUB, arguments.hub_cpus, HUB_VARIABLES)
-
-
-def restart_nodes(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
-    """Gives the hub an empty disk, and times the site's restart after a crash, with none of its files in memory."""
-    restart_empty_hub(cluster, arguments)
     cluster.kill(SITE)
     evict_page_cache(get_data_directory(cluster, SITE))
     start = time.monotonic()
     start_node(cluster, SITE, arguments.site_cpus, SITE_VARIABLES)
+    return start
+
+
+def restart_nodes(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
+    """Times the site's restart after a crash."""
+    start = restart_cold_nodes(cluster, arguments)
     healthy_s = time.monotonic() - start
     outcome = cluster.run_query("SELECT channel, sum(net_amount) FROM sales GROUP BY 1")
     cluster.require(outcome.get("state") == "succeeded", f"an answer after the restart: {outcome}")
@@ -154,7 +156,7 @@ def replay_dashboards(cluster: LocalCluster, arguments: argparse.Namespace) -> N
 
 
 def replay_rollup_burst(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
-    restart_empty_hub(cluster, arguments)
+    restart_cold_nodes(cluster, arguments)
     seed_option = f"--seed={arguments.burst_seed}"
     header, *queries = cluster.generate_trace("--workload=cold-burst", f"--burst-size={arguments.burst_size}", seed_option)
     entries = [header, *(query for query in queries if query["class"] == "roll-up")]

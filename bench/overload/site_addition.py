@@ -17,6 +17,8 @@ from local_cluster import LocalCluster, add_cluster_arguments, describe_outcome,
 
 ADDED_SITE_ID = 1
 STOPPED_SITE_NAME = "site-2"
+# Every statement has run twice before the store stops, so the hubs must serve most of them.
+MIN_COVERED_SHARE = 0.9
 ROW_COUNT_SQL = "SELECT site_id, count(*) FROM sales GROUP BY 1 ORDER BY 1"
 
 
@@ -79,7 +81,7 @@ def main() -> int:
             print(sql, file=sys.stderr)
         cluster.start(STOPPED_SITE_NAME)
         is_exact = change_sites_under_load(cluster, statements, added_directory)
-    return int(len(answered) < len(covered) or not is_exact)
+    return int(len(covered) < MIN_COVERED_SHARE * len(statements) or len(answered) < len(covered) or not is_exact)
 
 
 if __name__ == "__main__":
