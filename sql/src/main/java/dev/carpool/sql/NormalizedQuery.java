@@ -17,6 +17,7 @@ import dev.carpool.sql.rewrite.ColumnAllocator;
 import dev.carpool.sql.rewrite.Relations;
 import dev.carpool.sql.write.RelationWriter;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * All that the decomposition reads besides the catalog, so that equal values have equal decompositions.
@@ -26,6 +27,9 @@ import java.util.List;
  */
 record NormalizedQuery(
         Relation relation, List<Column> output, List<SortKey> keys, List<ResultColumn> columns, QueryContext settings) {
+    /** Bounds the size of a sort key. */
+    private static final int MAX_TIE_BREAKER_COUNT = 32;
+
     NormalizedQuery withRelation(Relation newRelation) {
         return new NormalizedQuery(newRelation, output, keys, columns, settings);
     }
@@ -49,7 +53,8 @@ record NormalizedQuery(
         List<Expression> values = output.stream()
                 .map(column -> TextFormat.toText(column, settings))
                 .toList();
-        String residualSql = writer.toQuerySql(residual, values, keys);
+        List<SortKey> order = decomposer.getFragments().isEmpty() ? keys : addTieBreakers();
+        String residualSql = writer.toQuerySql(residual, values, order);
         return new CompiledQuery(
                 decomposer.getFragments(),
                 residualSql,
@@ -59,7 +64,37 @@ record NormalizedQuery(
                 decomposer.findReductions(relation),
                 new ResidualPartitioner(decomposer)
                         .partitionResidual(
-                                residual, part -> new RelationWriter(catalog).toQuerySql(part, values, keys)));
+                                residual, part -> new RelationWriter(catalog).toQuerySql(part, values, order)));
+    }
+
+    /**
+     * The order of the fragments' rows depends on the hubs, but a lost result must be computed again with the same pages. So the
+     * output columns order the rows that the query does not, unless those stream without a sort or an aggregation.
+     */
+    private List<SortKey> addTieBreakers() {
+        if (keys.isEmpty() && !isGrouped(relation)) {
+            return keys;
+        }
+        return Stream.concat(
+                        keys.stream(),
+                        output.stream()
+                                .distinct()
+                                .limit(MAX_TIE_BREAKER_COUNT)
+                                .map(column -> new SortKey(column, false, false)))
+                .toList();
+    }
+
+    private static boolean isGrouped(Relation relation) {
+        return switch (relation) {
+            case Relation.Aggregate aggregate -> !aggregate.keys().isEmpty();
+            case Relation.SetOperation operation ->
+                !operation.isAll() || (isGrouped(operation.left()) && isGrouped(operation.right()));
+            case Relation.Project project -> isGrouped(project.input());
+            case Relation.Filter filter -> isGrouped(filter.input());
+            case Relation.Window window -> isGrouped(window.input());
+            case Relation.Apply apply -> isGrouped(apply.input());
+            default -> false;
+        };
     }
 
     private static boolean keepsEveryRow(Relation relation) {

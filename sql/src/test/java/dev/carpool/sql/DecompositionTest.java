@@ -33,6 +33,7 @@ import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares decomposed queries with PostgreSQL, and their fragments with the expected ones. */
 class DecompositionTest {
@@ -120,6 +121,26 @@ class DecompositionTest {
     void partitionsKeepTheOrderOfASubquery(String template) {
         checkStatement(template.formatted(
                 "SELECT product_id, receipt_id, site_id, line_number FROM sales ORDER BY 1, 2 DESC, 3, 4"));
+    }
+
+    /** A lost result is computed again on other hubs, and must get the same pages. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "SELECT product_id, site_id, count(*) FROM sales GROUP BY 1, 2 | ORDER BY 1, 2, 3",
+                "SELECT product_id, site_id FROM sales UNION SELECT -site_id, product_id FROM sales | ORDER BY 1, 2",
+                "SELECT site_id, product_id, receipt_id FROM sales ORDER BY 1 DESC | , 2, 3"
+            })
+    void outputColumnsOrderTheRowsThatTheQueryDoesNot(String sql, String tieBreakers) {
+        assertThat(databases.execute(databases.compile(sql)))
+                .isEqualTo(databases.queryPostgres(sql + " " + tieBreakers));
+    }
+
+    @Test
+    @ExpectedToFail(value = "unordered_rows_are_not_computed_again", withExceptions = AssertionError.class)
+    void rowsWithoutASortOrAnAggregationHaveAFixedOrder() {
+        outputColumnsOrderTheRowsThatTheQueryDoesNot("SELECT product_id, site_id FROM sales", "ORDER BY 1, 2");
     }
 
     @ParameterizedTest

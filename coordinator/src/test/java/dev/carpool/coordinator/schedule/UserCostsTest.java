@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The leader applies the costs that hubs report to users' limits and to the order in which queries start. */
 class UserCostsTest {
@@ -42,6 +43,12 @@ class UserCostsTest {
     }
 
     @Test
+    @ExpectedToFail(value = "election_loses_query_costs", withExceptions = AssertionError.class)
+    void inheritedRunKeepsItsCosts() {
+        assertThat(measureHubCpuMicros(true)).isGreaterThan(measureHubCpuMicros(false) / 2);
+    }
+
+    @Test
     void floodThatHoldsEverySlotDoesNotDelayAnotherUsersBurst() {
         simulation.hubs.transferTime = Duration.ofMinutes(2);
         simulation.hubs.fragmentCostPerHeartbeat = HEARTBEAT_COST;
@@ -61,5 +68,18 @@ class UserCostsTest {
         return IntStream.range(0, queryCount)
                 .mapToObj(index -> simulation.submit("SELECT '%s', %d".formatted(userName, index), Sites.ALL))
                 .toList();
+    }
+
+    private static long measureHubCpuMicros(boolean replacesLeader) {
+        TestingSimulation cluster = new TestingSimulation(1, 3, Map.of());
+        cluster.hubs.fragmentCostPerHeartbeat = HEARTBEAT_COST;
+        cluster.hubs.transferTime = Duration.ofSeconds(10);
+        Submission submission = cluster.submit("SELECT 1", Sites.ALL);
+        cluster.runFor(Duration.ofSeconds(2));
+        if (replacesLeader) {
+            cluster.replaceLeader();
+        }
+        cluster.runFor(Duration.ofSeconds(15));
+        return submission.query.meter().getUsage().cost().hubCpuMicros();
     }
 }
