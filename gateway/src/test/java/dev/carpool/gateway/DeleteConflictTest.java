@@ -80,6 +80,17 @@ final class DeleteConflictTest {
                 .isEqualTo(ids);
     }
 
+    @Test
+    void deleteFromAConcurrentFileDoesNotHideItsDuplicateKey() throws SQLException {
+        execute(first, "BEGIN; INSERT INTO budget VALUES (4)");
+        execute(second, "INSERT INTO budget VALUES (4), (5)");
+
+        assertThat(getSqlState(first, "DELETE FROM budget WHERE id = 5; COMMIT"))
+                .isEqualTo("40001");
+        assertThat(queryRows(second, "SELECT id FROM budget WHERE id > 3 ORDER BY id"))
+                .containsExactly("4", "5");
+    }
+
     @ParameterizedTest
     @CsvSource({"10, 00000, 80", "4, 23505, 42"})
     void deletionFollowsItsRowsThroughMerges(int firstId, String sqlState, String rowCount) throws SQLException {

@@ -323,11 +323,14 @@ final class SessionRelations implements AutoCloseable {
 
     /** Returns a change as the running DELETE has seen it in {@code table}. The keys of its rewritten files then count as checked. */
     private ViewChange.ChangeRows rebaseChange(ViewChange.ChangeRows change, View table) {
-        if (table.isTemporary() || change.removedFiles().isEmpty()) {
+        if (table.isTemporary()) {
+            return change;
+        }
+        checkOwnKeys(table);
+        if (change.removedFiles().isEmpty()) {
             return change;
         }
         RelationSet relations = getRelations();
-        checkOwnKeys(table);
         View committed = relations.getState().findById(table).orElseThrow();
         return change.rebaseOnto(relations.getVisibleRevision(committed).getFiles())
                 .orElseThrow();
