@@ -217,6 +217,20 @@ class SessionStateTest {
     }
 
     @Test
+    void transactionKeepsItsReadOnlyMode() throws SQLException {
+        execute("BEGIN READ ONLY; SELECT count(*) FROM items");
+        assertSqlState("25001", () -> execute("SET TRANSACTION READ WRITE"));
+        execute("ROLLBACK");
+
+        execute("SET default_transaction_read_only = on");
+        execute("BEGIN; SET default_transaction_read_only = off");
+        assertSqlState("25006", () -> execute("CREATE TABLE read_only (id integer)"));
+        execute("ROLLBACK");
+
+        execute("BEGIN; SET TRANSACTION READ WRITE; CREATE TABLE read_write (id integer); ROLLBACK");
+    }
+
+    @Test
     void columnMayBeNamedInformationSchema() throws SQLException {
         assertThat(queryRows(connection, "SELECT count(*) AS information_schema FROM items"))
                 .containsExactly("250");

@@ -354,9 +354,7 @@ public final class Session implements AutoCloseable {
             return;
         }
         transaction.checkInBlock(isCommit ? "COMMIT AND CHAIN" : "ROLLBACK AND CHAIN");
-        Map<String, Optional<String>> modes = Map.of(
-                "transaction_isolation", Optional.of(settings.getValue("transaction_isolation")),
-                "transaction_read_only", Optional.of(settings.getValue("transaction_read_only")));
+        Map<String, Optional<String>> modes = transaction.getModes();
         transaction.endTransaction(isCommit);
         transaction.beginBlock(service.getNowMicros());
         assignSettings(modes, true);
@@ -475,7 +473,11 @@ public final class Session implements AutoCloseable {
                 value.filter(roleName -> !roleName.equals(SessionSettings.NO_ROLE))
                         .ifPresent(relations::checkRole);
             }
+            boolean wasReadOnly = settings.isReadOnly();
             settings.assignValue(name, value, isLocal || name.startsWith("transaction_"));
+            if (name.equals("transaction_read_only") && wasReadOnly && !settings.isReadOnly()) {
+                transaction.checkReadWriteChange();
+            }
             // As in PostgreSQL, every form of resetting the session's user also ends SET ROLE.
             if (name.equals("session_authorization")) {
                 settings.assignValue(SessionSettings.ROLE, Optional.empty(), isLocal);

@@ -4,10 +4,13 @@ import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.query.Namespace;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The transaction state of a session. It governs settings, views, temporary tables, portals, now() and the snapshot. */
 final class SessionTransaction {
@@ -44,9 +47,22 @@ final class SessionTransaction {
         if (status == Session.TransactionStatus.IDLE) {
             status = Session.TransactionStatus.IN_TRANSACTION;
             getNowMicros(nowMicros);
-            // Fixes the level, so that a later change of the default does not affect this transaction.
-            settings.assignValue(
-                    "transaction_isolation", Optional.of(settings.getValue("transaction_isolation")), true);
+            // Fixes the modes, so that a later change of the defaults does not affect this transaction.
+            getModes().forEach((name, value) -> settings.assignValue(name, value, true));
+        }
+    }
+
+    Map<String, Optional<String>> getModes() {
+        return Stream.of("transaction_isolation", "transaction_read_only")
+                .collect(Collectors.toMap(name -> name, name -> Optional.of(settings.getValue(name))));
+    }
+
+    /** Throws unless a read-only transaction may still become read-write. */
+    void checkReadWriteChange() {
+        if (!savepoints.isEmpty() || firstSnapshotVersion != 0 || relations.hasStarted()) {
+            throw new CarpoolException(
+                    ErrorCode.ACTIVE_SQL_TRANSACTION,
+                    "transaction read-write mode must be set before any query or savepoint");
         }
     }
 
