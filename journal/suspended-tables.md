@@ -25,7 +25,7 @@ held its lock. Five causes did that: a repair's lock, the expression of a genera
 ## Cost
 
 The slot retains WAL as in a stall, and each restart of the stream decodes it again. Finding the block takes 0.5 s, or 2 s for a lookup, and its end is noticed at the next heartbeat.
-Every table that is locked exclusively at that moment is suspended, even if the site did not need its lock. A query that times out meanwhile calls the site unreachable; only the status has the cause.
+Every table that is locked exclusively at that moment is suspended, even if the site did not need its lock.
 A new copy still waits for every lock.
 
 On real processes, a partition was truncated and then locked, and the site was killed during the lock. Queries of another table stayed exact and fresh, and those of the locked one got its last version or waited.

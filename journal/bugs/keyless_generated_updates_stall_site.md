@@ -8,7 +8,7 @@
 
 **Fix:** Inserts are fixed. One scan finds the stored values of all recent rows by their other columns, and serves every insert that its snapshot shows.
 
-Updates and deletes stay open. The stream omits the old value, PostgreSQL no longer has it, and the site needs it to find the row. They still need a repair, which a steady rate discards. The site then [follows its other tables](../suspended-tables.md), with a warning, and tries again after five times the duration of the failed attempt. Only that table stays behind.
+Updates and deletes stay open. The stream omits the old value, PostgreSQL no longer has it, and the site needs it to find the row. They still need a repair, which a steady rate discards. The site then [follows its other tables](../suspended-tables.md), and tries again after five times the duration of the failed attempt. Only that table stays behind.
 
 **What failed on the way:** Committing each repair before the next such row was rejected. The site would then read the whole table, and send it to its hubs, for every update. Finding the old row by its other columns was designed, and not built: a row that is overwritten before the scan needs a placeholder, and equal rows with different generated values cannot be told apart.
 

@@ -12,4 +12,4 @@
 
 **Cost:** Such a repair first waits 0.5 s for the lock.
 
-**Test:** `SourceMaintenanceTest.repairsOnePartitionWhileAnotherIsLocked` fails without the fix. `deletesExactlyTheRowsOfEachDroppedPartition` checks the derived constraints. `TableSuspensionTest` fails without the suspension, and `MergedVersionTest` covers the hubs. `namesTheLockedTableThatARepairMustRead` now finds the lock in a warning instead of a stall.
+**Test:** `SourceMaintenanceTest.repairsOnePartitionWhileAnotherIsLocked` fails without the fix. `deletesExactlyTheRowsOfEachDroppedPartition` checks the derived constraints. `TableSuspensionTest` fails without the suspension, and `MergedVersionTest` covers the hubs. `namesTheLockedTableThatARepairMustRead` now finds the lock in a partial stall.

@@ -119,15 +119,16 @@ public final class SiteNode implements Node {
         transfers.addRoutes(routes);
         source.followUsers(links.getUsers());
         Supplier<SourceHealth> healthSupplier = () -> new SourceHealth(
-                store.getHealth()
-                        .findWriteRefusal()
-                        .or(source::findUnavailableReason)
-                        .or(links::findSchemaMismatch)
-                        .orElse(null),
-                source.getAbsentTables(),
-                Stream.concat(source.getWarnings().stream(), transfers.getLedger().findDamage().stream())
-                        .toList(),
-                source.getUndeclaredAbsences());
+                        store.getHealth()
+                                .findWriteRefusal()
+                                .or(source::findUnavailableReason)
+                                .or(links::findSchemaMismatch)
+                                .orElse(null),
+                        source.getAbsentTables(),
+                        Stream.concat(source.getWarnings().stream(), transfers.getLedger().findDamage().stream())
+                                .toList(),
+                        source.getUndeclaredAbsences())
+                .withPartialStall(source.findPartialStallCause().orElse(null));
         links.reportSourceHealth(healthSupplier);
         routes.add("GET", "/v1/source_health", Access.OPERATOR, _ -> HttpResponse.json(200, healthSupplier.get()));
         failureCheck = store.getHealth()::findDiskFailure;

@@ -304,8 +304,12 @@ public final class ClusterMonitor implements ClusterState {
         clock.addReport(hub, reply, snapshot.inputs.topology().sites().size());
         if (!areOutagesCurrent) {
             areOutagesCurrent = true;
+            IntRanges partialStalls = snapshot.status.getPartiallyStalledSites();
+            outages.setPartiallyStalledSites(partialStalls, loop.getNanos());
             outages.setUnavailableSites(
-                    snapshot.allSites.subtract(snapshot.connectedSites).union(snapshot.status.getStalledSites()),
+                    snapshot.allSites
+                            .subtract(snapshot.connectedSites)
+                            .union(snapshot.status.getStalledSites().subtract(partialStalls)),
                     loop.getNanos());
         }
         // Only the first reply has an earlier leader's outages; later ones repeat this leader's heartbeats.

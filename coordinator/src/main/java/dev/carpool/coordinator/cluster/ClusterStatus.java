@@ -158,6 +158,12 @@ public record ClusterStatus(
                 .intersect(topology.getSiteIds());
     }
 
+    /** Returns those of {@link #getStalledSites} that still follow their other tables. */
+    public IntRanges getPartiallyStalledSites() {
+        return IntRanges.from(getStalledSites().stream()
+                .filter(siteId -> getSourceHealth(siteId).isPartialStall()));
+    }
+
     /** Names the stalled sources among siteIds with their causes; empty if there is none. */
     public Optional<String> describeStalls(IntRanges siteIds) {
         List<Integer> stalledIds =

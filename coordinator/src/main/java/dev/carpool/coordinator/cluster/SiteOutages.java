@@ -19,6 +19,9 @@ public final class SiteOutages {
     private static final Duration MAX_DIAL_INTERVAL = Duration.ofSeconds(3);
 
     private final Map<Integer, Long> startNanosBySite = new ConcurrentHashMap<>();
+    /** Such a site is unavailable only to the queries of some tables, so it has no outage. */
+    private final Map<Integer, Long> partialStallNanosBySite = new ConcurrentHashMap<>();
+
     private volatile IntRanges unavailableSites = IntRanges.EMPTY;
     private volatile OptionalLong hubReturnNanos = OptionalLong.empty();
 
@@ -94,6 +97,17 @@ public final class SiteOutages {
         unavailableSites = sites;
     }
 
+    void setPartiallyStalledSites(IntRanges sites, long nowNanos) {
+        partialStallNanosBySite.keySet().removeIf(siteId -> !sites.contains(siteId));
+        sites.stream().forEach(siteId -> partialStallNanosBySite.putIfAbsent(siteId, nowNanos));
+    }
+
+    /** Returns the sites with an outage or a partial stall. */
+    public IntRanges getImpairedSites() {
+        return unavailableSites.union(
+                IntRanges.from(partialStallNanosBySite.keySet().stream().mapToInt(Integer::intValue)));
+    }
+
     /** Returns the durations of the current outages among some sites. */
     Map<Integer, Long> getNanosBySite(IntRanges sites, long nowNanos) {
         return unavailableSites.intersect(sites).stream()
@@ -130,15 +144,17 @@ public final class SiteOutages {
     /** Returns how long a site has been unavailable. Only a hub's reply starts an outage, so without hubs it counts from their loss. */
     long getUnavailableNanos(int siteId, long nowNanos) {
         Reconnection current = reconnection;
-        return nowNanos
-                - startNanosBySite.getOrDefault(
-                        siteId, current.sites.contains(siteId) ? current.hubChangeNanos : nowNanos);
+        return nowNanos - getStartNanos(siteId, current.sites.contains(siteId) ? current.hubChangeNanos : nowNanos);
     }
 
-    /** Returns the duration of the longest current outage among some sites, or 0. */
+    private long getStartNanos(int siteId, long defaultNanos) {
+        return startNanosBySite.getOrDefault(siteId, partialStallNanosBySite.getOrDefault(siteId, defaultNanos));
+    }
+
+    /** Returns the duration of the longest current outage or partial stall among some sites, or 0. */
     public long getLongestNanos(IntRanges sites, long nowNanos) {
         return sites.stream()
-                .mapToLong(siteId -> nowNanos - startNanosBySite.getOrDefault(siteId, nowNanos))
+                .mapToLong(siteId -> nowNanos - getStartNanos(siteId, nowNanos))
                 .max()
                 .orElse(0);
     }

@@ -230,7 +230,7 @@ final class RetryPolicy {
 
     private Decision decideUnavailable(long version, Failure failure, Context context) {
         long nowNanos = context.loop().getNanos();
-        IntRanges unavailableSites = context.outages().getUnavailableSites();
+        IntRanges unavailableSites = context.outages().getImpairedSites();
         laggingSites = laggingSites.intersect(unavailableSites).union(failure.unavailableSites());
         long readableVersion = failure.readableVersion();
         boolean canFallBack = request.pinnedVersion() == 0

@@ -20,7 +20,9 @@ final class TimeoutErrors {
             return new CarpoolException(ErrorCode.CONNECTION_FAILURE, prefix + ". No hub is reachable");
         }
         ClusterStatus status = cluster.getStatus();
-        IntRanges sites = query.requiredSites.union(query.retries.getUnavailableSites());
+        IntRanges sites = query.requiredSites
+                .subtract(status.getPartiallyStalledSites())
+                .union(query.retries.getUnavailableSites());
         IntRanges missingSites = sites.subtract(cluster.getConnectedSites()).subtract(status.getStalledSites());
         List<String> causes = new ArrayList<>();
         if (!missingSites.isEmpty()) {

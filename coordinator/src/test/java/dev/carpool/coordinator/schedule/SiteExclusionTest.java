@@ -2,10 +2,13 @@ package dev.carpool.coordinator.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
 import dev.carpool.coordinator.schedule.QueryScheduler.QueryOutcome;
 import dev.carpool.coordinator.schedule.TestingSimulation.Sites;
 import dev.carpool.coordinator.schedule.TestingSimulation.Submission;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.SourceHealth;
 import dev.carpool.core.query.SiteExclusion;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,6 +52,27 @@ class SiteExclusionTest {
         simulation.runFor(SECOND);
 
         assertThat(query.outcome.resultNow().excludedSites()).isEqualTo(IntRanges.of(4));
+    }
+
+    @Test
+    void partialStallConcernsOnlyTheQueriesThatFailAtItsSite() {
+        simulation.hubs.setSourceHealth(4, SourceHealth.NORMAL.withPartialStall("sales is locked"));
+        simulation.runFor(Duration.ofSeconds(30));
+        Submission otherTableQuery = submit(SiteExclusion.UNAVAILABLE);
+        simulation.runFor(SECOND);
+        assertThat(otherTableQuery.outcome.resultNow().excludedSites()).isEqualTo(IntRanges.EMPTY);
+
+        simulation.hubs.hubs.values().forEach(hub -> hub.idleSites = IntRanges.of(4));
+        simulation.hubs.setSiteOffline(4, true);
+        simulation.exclusion = SiteExclusion.NONE;
+        simulation.runFor(Duration.ofSeconds(30));
+        long minVersion = otherTableQuery.outcome.resultNow().snapshotVersion() + 20_000_000;
+        Submission blockedQuery =
+                simulation.submit(TestingSimulation.createQuery(SQL, Sites.ALL, "a"), ExplainMode.NONE, minVersion);
+        simulation.runFor(TestingSimulation.TIMEOUT.plus(SECOND));
+
+        assertThat(blockedQuery.getError().getCode()).isEqualTo(ErrorCode.CONNECTION_FAILURE);
+        assertThat(blockedQuery.getError()).hasMessageEndingWith("(site 4: sales is locked)");
     }
 
     @Test

@@ -164,6 +164,15 @@ public final class PostgresSource implements SiteSource {
     }
 
     @Override
+    public Optional<String> findPartialStallCause() {
+        return state.suspendedTables.values().stream()
+                .map(TableBlock::reason)
+                .sorted()
+                .reduce((left, right) -> left + "; " + right)
+                .map(reasons -> reasons + ". The other tables are current");
+    }
+
+    @Override
     public List<String> getAbsentTables() {
         return state.absentTables;
     }
@@ -178,9 +187,6 @@ public final class PostgresSource implements SiteSource {
         List<String> warnings = new ArrayList<>(state.warnings);
         warnings.addAll(state.identityWarnings);
         warnings.addAll(absences.getWarnings());
-        state.suspendedTables
-                .values()
-                .forEach(block -> warnings.add(block.reason() + ", so its queries wait or are stale"));
         describeColumns(ColumnStates.Status.MISSING, "the site cannot read %s yet, so queries that need it fail")
                 .ifPresent(warnings::add);
         describeColumns(

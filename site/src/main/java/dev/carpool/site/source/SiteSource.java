@@ -14,6 +14,11 @@ public interface SiteSource extends AutoCloseable {
     /** Returns why the site cannot serve current data, and the remedy. It is public, so it has no row's values. */
     Optional<String> findUnavailableReason();
 
+    /** Returns why the site cannot serve current data of some tables, while it follows the others. */
+    default Optional<String> findPartialStallCause() {
+        return Optional.empty();
+    }
+
     /** Returns the declared tables that the source does not have. */
     default List<String> getAbsentTables() {
         return List.of();

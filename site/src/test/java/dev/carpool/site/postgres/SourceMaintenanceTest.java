@@ -63,7 +63,7 @@ class SourceMaintenanceTest extends TestingSourceBase {
             Database.execute(job, "BEGIN; LOCK t_0");
             site.start();
 
-            site.waitUntil(() -> site.source.getWarnings().toString().contains("t_0 by pid"));
+            site.waitUntil(() -> site.source.findPartialStallCause().orElse("").contains("t_0 by pid"));
         }
         site.assertEqualToSource(ROWS, "t");
     }

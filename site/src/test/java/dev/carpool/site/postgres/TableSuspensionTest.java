@@ -54,7 +54,7 @@ class TableSuspensionTest extends TestingSourceBase {
         site.assertEqualToSource(ROWS, "t");
         site.assertEqualToSource(ROWS, "stock");
         assertSuspended("t", suspendedVersion);
-        assertThat(site.source.getWarnings()).isEmpty();
+        assertThat(site.source.findPartialStallCause()).isEmpty();
         assertThat(site.getIncarnation()).isEqualTo(incarnation);
         assertThat(REGISTRY.counter("carpool.site.copied_rows").count()).isEqualTo(copiedRowCount + 1);
     }
