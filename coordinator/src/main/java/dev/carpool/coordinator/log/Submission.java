@@ -241,9 +241,9 @@ public record Submission(
         return 1 + (int) (getLength() / CHARACTERS_PER_SLOT);
     }
 
-    /** Returns the characters that fill whole slots beyond the first, which is 0 for an ordinary query. */
+    /** Returns the characters of the statement and its parameters in whole slots. Views are left out, since a burst shares them. */
     public long getExcessLength() {
-        return (getSlotCount() - 1L) * CHARACTERS_PER_SLOT;
+        return (getLength() - context.namespace().getLength()) / CHARACTERS_PER_SLOT * CHARACTERS_PER_SLOT;
     }
 
     /** Returns the characters of the statement, its views and its parameters. */

@@ -15,9 +15,11 @@ import dev.carpool.core.config.Privileges;
 import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.config.Topology;
 import dev.carpool.core.config.User;
+import dev.carpool.core.query.Namespace;
 import dev.carpool.core.query.QueryContext;
 import dev.carpool.core.query.ResultColumn;
 import dev.carpool.core.query.SiteExclusion;
+import dev.carpool.core.query.View;
 import dev.carpool.protocol.CopyOrder;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -118,6 +120,19 @@ class QueryTableTest {
         table.apply(new Command.Finish(1, 1, 0, SUCCESS), 1);
 
         assertThat(table.getExcessLengthsByUser()).isEmpty();
+    }
+
+    @Test
+    void doesNotCountALongViewAsTheTextOfItsQueries() {
+        String viewSql = " ".repeat(25_000) + "SELECT 1";
+        View view = new View("totals", "ann", viewSql, List.of(), Map.of(), null, 0, "id", "public", null, Map.of());
+        QueryContext context = new QueryContext(1, "UTC", List.of())
+                .withNamespace(Namespace.TABLES.withViews(1, Map.of("totals", view)));
+
+        Submission submission =
+                new Submission("ann", "key", "TABLE totals", ExplainMode.NONE, context, 0, 0, SiteExclusion.NONE, 1, 1);
+
+        assertThat(submission.getExcessLength()).isZero();
     }
 
     @Test
