@@ -18,9 +18,18 @@ So that hub was probably not blocked, but had a backlog.
 | Cause | Fix | Test, which fails without it |
 | --- | --- | --- |
 | Reads waited for all saved aggregates, but for at most 20 s. Loading took up to 61 s, half of it for the standby's shard. The burst then scanned rows and built the aggregates again, on the workers and the disk that the load needed. | A read waits only for the aggregates that can serve it, which are loaded first, and for as long as the load makes progress. A small read and a version's maintenance do not wait. | `MaterializedAggregateTest.onlyTheReadsThatASavedAggregateServesWaitForItsLoad` |
-| A query's age counted for at most 20 s in the order of tasks. Behind a longer backlog, each of its stages queued anew. A read of a retained aggregate has up to three stages before its scan, and the dumps had the old reads in those. | A user's query keeps its position. | `WorkerPoolTest.laterStageOfAnOldQueryPrecedesTheBacklogOfNewerOnes` |
 | Every read took the workers' monitor to count them. One dump had 77 threads blocked there. | The count is volatile. | None |
 
 **What failed on the way:** The first guess was that the residual's reservation had blocked the reads. By the pool's rules, 4.5 of 13 GB cannot.
+
+A query's age counts for at most 20 s in the order of tasks, so behind a longer backlog each of its stages queues anew, and the dumps had the old reads in such stages. Removing that bound was tried and reverted. On the same cluster, overloaded by a cold start, it did harm:
+
+| After about 210 s, one run each on busy cores | Answered | Refused | Unfinished | Reruns |
+| --- | --- | --- | --- | --- |
+| 35854ba2 | 4,079 | 1,223 | 13 | 40 |
+| With the fixes, without the bound | 3,726 | 0 | 1,817 | 641 |
+| With the fixes and the bound | 4,660 | 345 | 410 | 175 |
+
+Longer runs of the first two agreed: the median wait was 7 s and 32 s, and without the bound 9 queries timed out. The overload was detected much later, and queries ran again for their snapshots' age. The order of tasks may not be the only cause of the late detection.
 
 **Cost:** After a restart, a large read waits for a slow load instead of scanning.

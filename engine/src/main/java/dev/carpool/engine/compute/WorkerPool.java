@@ -96,11 +96,7 @@ public final class WorkerPool implements AutoCloseable {
         Priority priority = getPriority();
         double rowCount = totalRowCount / Math.max(1, priority.queryCount());
         long delayNanos = (long) ((double) MAX_DELAY_NANOS * rowCount / (rowCount + HALF_DELAY_ROW_COUNT));
-        return submitTask(
-                WorkOwner.getCurrent(),
-                TaskClass.BULK,
-                getArrivalRank(WorkOwner.getCurrent(), priority) + delayNanos,
-                work);
+        return submitTask(WorkOwner.getCurrent(), TaskClass.BULK, getArrivalRank(priority) + delayNanos, work);
     }
 
     /** Blocks the calling thread until the work has run. */
@@ -195,7 +191,7 @@ public final class WorkerPool implements AutoCloseable {
 
     /** Short tasks go by the arrival of their query, so the last step of one query precedes the first step of a later one. */
     private <T> CompletableFuture<T> submitShort(WorkOwner owner, Supplier<T> work) {
-        return submitTask(owner, TaskClass.SHORT, Long.MIN_VALUE / 2 + getArrivalRank(owner, getPriority()), work);
+        return submitTask(owner, TaskClass.SHORT, Long.MIN_VALUE / 2 + getArrivalRank(getPriority()), work);
     }
 
     private <T> CompletableFuture<T> submitTask(WorkOwner owner, TaskClass classInBurst, long rank, Supplier<T> work) {
@@ -210,13 +206,9 @@ public final class WorkerPool implements AutoCloseable {
         });
     }
 
-    /**
-     * A query keeps its position through all of its stages, or each would wait for the whole backlog again. The age of the node's own
-     * work is bounded, because a background thread can keep the priority of the query that started it.
-     */
-    private long getArrivalRank(WorkOwner owner, Priority priority) {
-        long rank = priority.arrivalNanos() - startNanos;
-        return owner.share().isUser() ? rank : Math.max(rank, System.nanoTime() - startNanos - MAX_DELAY_NANOS);
+    /** The age is bounded, because a background thread can keep the priority of the query that started it. */
+    private long getArrivalRank(Priority priority) {
+        return Math.max(priority.arrivalNanos() - startNanos, System.nanoTime() - startNanos - MAX_DELAY_NANOS);
     }
 
     /** Returns the priority of the calling thread. */

@@ -59,21 +59,6 @@ class WorkerPoolTest {
     }
 
     @Test
-    void laterStageOfAnOldQueryPrecedesTheBacklogOfNewerOnes() {
-        WorkOwner user = new WorkOwner(Share.forUser("analyst", Share.DEFAULT_WEIGHT));
-        var _ = user.call(() -> workers.submit(0, gate::join));
-        List<String> order = new CopyOnWriteArrayList<>();
-        List<CompletableFuture<Boolean>> results = user.call(() -> List.of(
-                submitTask(false, 30, 0, () -> order.add("newer")),
-                submitTask(false, 90, 100_000_000, () -> order.add("old"))));
-
-        gate.complete(true);
-        results.forEach(CompletableFuture::join);
-
-        assertThat(order).containsExactly("old", "newer");
-    }
-
-    @Test
     void predictedTimeReplacesEveryBaseCostButTheGreatest() {
         var _ = workers.submit(0, gate::join);
         List<String> order = new CopyOnWriteArrayList<>();
