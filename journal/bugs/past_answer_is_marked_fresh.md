@@ -10,6 +10,8 @@
 
 **What failed on the way:** The first fix used only the leader's clocks, and a tester got a fresh mark again once the site's clock had been corrected (`past_answer_is_fresh_after_clock_correction`). The time of the next lower version, which fresh answers use, would overstate the age of an instant by any idle period before it.
 
+**Open:** A query that does not read the site whose clock was fast still gets only the age by the corrected clocks (`past_answer_ignores_unread_site`). Asking every site would make a one-store query wait for all 640, and fail with any outage. The hubs would have to keep how far each site's clock has led. `ageCoversASiteThatTheQueryDoesNotRead` is expected to fail.
+
 **Cost:** One small request beside each transfer for a past version. After a site's reboot, the age of an earlier version is overstated by that skew.
 
 **Test:** `PastVersionClockTest.versionFromAFastSiteClockAgesAndOutlivesItsLeader` and `versionAheadOfTheKnownClocksHasTheAgeOfTheFirstOmittedCommit` fail without the fix. `HubStoreTest.pastReadChangesNothingThatIsRetained` now expects that request. Both reproductions pass.

@@ -3,6 +3,8 @@ package dev.carpool.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.carpool.gateway.session.StatementParser;
+import dev.carpool.gateway.session.StatementSource;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -80,6 +82,16 @@ final class SessionMemoryTest {
         } finally {
             server.destroyForcibly().waitFor();
         }
+    }
+
+    @Test
+    void scriptOfManyShortStatementsCountsThemAll() {
+        long byteCount = StatementParser.parseSources("SELECT 1;".repeat(1000)).stream()
+                .mapToLong(StatementSource::estimateParsedBytes)
+                .sum();
+
+        // A parsed statement of this kind holds two records and two strings, about 150 bytes.
+        assertThat(byteCount).isGreaterThanOrEqualTo(1000 * 150);
     }
 
     private static String readUrl(Process server) {

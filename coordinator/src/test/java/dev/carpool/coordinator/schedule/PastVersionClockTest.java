@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PastVersionClockTest {
     private final TestingSimulation simulation = new TestingSimulation(1, 3, Map.of());
@@ -45,10 +46,24 @@ class PastVersionClockTest {
         assertThat(runPastQuery(version).outcome.resultNow().stalenessMs()).isBetween(120_000L, 130_000L);
     }
 
+    @Test
+    @ExpectedToFail(value = "past_answer_is_marked_fresh", withExceptions = AssertionError.class)
+    void ageCoversASiteThatTheQueryDoesNotRead() {
+        simulation.hubs.siteClockOffsets.put(3, Duration.ofMinutes(5));
+        long version = simulation.loop.getEpochMicros() + TimeUnit.MINUTES.toMicros(3);
+
+        assertThat(runPastQuery(version, Sites.NONE).outcome.resultNow().stalenessMs())
+                .isGreaterThanOrEqualTo(120_000L);
+    }
+
     private Submission runPastQuery(long version) {
+        return runPastQuery(version, Sites.ALL);
+    }
+
+    private Submission runPastQuery(long version, Sites sites) {
         simulation.isPast = true;
-        Submission submission = simulation.submit(
-                TestingSimulation.createQuery("SELECT 2", Sites.ALL, "a"), ExplainMode.NONE, 0, version);
+        Submission submission =
+                simulation.submit(TestingSimulation.createQuery("SELECT 2", sites, "a"), ExplainMode.NONE, 0, version);
         simulation.runFor(Duration.ofSeconds(5));
         return submission;
     }

@@ -37,8 +37,7 @@ public record PreparedQuery(
     /** The text is held twice: as the message, and as the query or its comments. */
     long estimateHeapBytes() {
         String sql = source.messageSql();
-        return 256
-                + source.estimateParsedBytes()
+        return source.estimateParsedBytes()
                 + (sql.chars().allMatch(character -> character <= 0xFF) ? 2L : 4L) * sql.length()
                 + 32L * parameterTypes.size()
                 + (fields == null ? 0 : 96L * fields.size());

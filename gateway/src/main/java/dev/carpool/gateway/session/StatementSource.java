@@ -20,15 +20,18 @@ public record StatementSource(
         this(statement, sql, sql, "", "");
     }
 
-    /** A query stays text. Any other statement holds a string or a list for each element of its lists, such as the values of an INSERT. */
+    /**
+     * A query stays text. Any other statement holds a string or a list for each element of its lists, such as the values of an INSERT.
+     * The records themselves matter in a script of many short statements.
+     */
     public long estimateParsedBytes() {
-        return statement instanceof SessionStatement.Query
+        long elementCount = statement instanceof SessionStatement.Query
                 ? 0
-                : 64
-                        * statementSql
-                                .chars()
-                                .filter(character -> character == ',' || character == '(')
-                                .count();
+                : statementSql
+                        .chars()
+                        .filter(character -> character == ',' || character == '(')
+                        .count();
+        return 256 + 64 * elementCount;
     }
 
     /**
