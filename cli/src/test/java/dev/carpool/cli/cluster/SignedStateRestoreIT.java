@@ -118,6 +118,8 @@ class SignedStateRestoreIT extends RestoreTestBase {
         String original = Files.readString(schemaFile);
         Path reduced = Files.writeString(directory.resolve("next.sql"), original.replace("amount bigint,", ""));
         new ClusterSchema(testing.clusterDirectory, _ -> {}).setSchema(reduced, Map.of(), false, true);
+        new ClusterSchema(testing.clusterDirectory, _ -> {})
+                .setSchema(Files.writeString(reduced, original), Map.of(), false, false);
         testing.cluster.stop();
         Path hubDirectory = testing.clusterDirectory.getNodeDirectory("hub-1");
         Path intactHub = Files.move(hubDirectory, directory.resolve("intact-hub"));
@@ -134,6 +136,8 @@ class SignedStateRestoreIT extends RestoreTestBase {
         Files.move(hubDirectory, directory.resolve("backup-hub-1"));
         Files.move(intactHub, hubDirectory);
         startUnconfirmed(CENTRAL_NAMES);
+        assertThatThrownBy(() -> testing.send(getNode(COORDINATOR), "/v1/recovery", Map.of("mode", "accept")))
+                .hasMessageContainingAll("status=409", "drops column sales.amount");
         assertThatThrownBy(() -> confirmRestore(null, false)).hasMessageContaining("drops column sales.amount");
 
         testing.cluster.stopNode(getNode("hub-1"));

@@ -217,15 +217,24 @@ public final class CatalogService {
                 .filter(newest -> newest.version() > logged.version() && newest.descendsFrom(logged.computeId()));
     }
 
-    /** Names the tables and columns of the log that a hub's later catalog has dropped, and with includesReusedNames also those that it has added again. */
-    List<String> listLostDrops(boolean includesReusedNames) {
+    /** Names the tables and columns of the log that a hub's later catalog has dropped, even if it has added their names again. */
+    List<String> listLostDrops() {
         CatalogSnapshot logged = log.getTable().findCatalog().orElse(catalog.getSnapshot());
         return findLostCatalog()
-                .map(later -> SchemaDrops.listDrops(logged.tables(), later).stream()
-                        .filter(name -> includesReusedNames
-                                || !SchemaDrops.listNames(later.tables()).contains(name))
-                        .toList())
+                .map(later -> SchemaDrops.listDrops(logged.tables(), later))
                 .orElse(List.of());
+    }
+
+    /** Returns whether a hub's later catalog has a drop that an earlier restore may have undone while that hub was down. */
+    boolean hasUnconfirmedDrop() {
+        return findLostCatalog().filter(this::hasUnconfirmedDrop).isPresent();
+    }
+
+    private boolean hasUnconfirmedDrop(CatalogSnapshot lost) {
+        RestoreState state = log.getTable().getRestoreState();
+        long loggedVersion =
+                log.getTable().findCatalog().orElse(catalog.getSnapshot()).version();
+        return state.confirmedTerm() > 0 && lost.hasDropAfter(Math.max(state.confirmedCatalogVersion(), loggedVersion));
     }
 
     /** The first leader of a log without a catalog commits its own. One thread calls this, once the log has caught up. */
@@ -244,10 +253,7 @@ public final class CatalogService {
     /** A hub that missed a confirmation may have the very drop that the restore has undone, so that needs another confirmation. */
     private Command createLostCatalogCommand(CatalogSnapshot lost) {
         RestoreState state = log.getTable().getRestoreState();
-        return state.confirmsSites()
-                        && lost.hasDropAfter(Math.max(
-                                state.confirmedCatalogVersion(),
-                                catalog.getSnapshot().version()))
+        return hasUnconfirmedDrop(lost)
                 ? new Command.ReportChange(
                         "A hub with catalog_version=" + lost.version(),
                         new ChangeId(state.toLatestChange().version() + 1, 0))

@@ -88,8 +88,7 @@ public final class RestoreService {
                 newest.joiningSites(),
                 evidence.getConnectedSites(),
                 nodesAhead,
-                // Only a restored site can still have the earlier values of a name that was added again.
-                catalog.listLostDrops(!evidence.getSiteRestores().isEmpty()));
+                catalog.listLostDrops());
     }
 
     /**
@@ -134,6 +133,12 @@ public final class RestoreService {
     }
 
     private long getIntactHubVersion() {
+        if (catalog.hasUnconfirmedDrop()) {
+            throw new CarpoolException(
+                    ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "A hub has a later schema that drops %s, which an earlier restore may have undone. %s"
+                            .formatted(String.join(", ", catalog.listLostDrops()), QueryLog.RESTORE_ADVICE));
+        }
         return evidence.findIntactHubVersion(log.getTable().getRestoreState())
                 .orElseThrow(() -> new CarpoolException(
                         ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
