@@ -253,8 +253,9 @@ public final class EmbeddedSource implements SiteSource {
         } catch (CarpoolException e) {
             return Optional.ofNullable(request.idempotencyKey())
                     .flatMap(key -> store.getCommitter()
-                            .findEarlierReleaseCommit(
+                            .findRefusedRetry(
                                     key,
+                                    request.getRequestDigest(),
                                     () -> createParser().withoutTimePrecision().parse(request, body)))
                     .orElseThrow(() -> e);
         }

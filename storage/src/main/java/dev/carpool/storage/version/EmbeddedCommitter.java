@@ -58,7 +58,8 @@ public final class EmbeddedCommitter {
         return callAsWriter(() -> {
             IdempotencyKey known = Optional.ofNullable(keyDigest)
                     .flatMap(digest -> keys.findKey(digest)
-                            .or(() -> tables.getExpiredKeys().findRetriedKey(digest, transaction)))
+                            .or(() -> tables.getExpiredKeys()
+                                    .findRetriedKey(digest, transaction.changesDigest(), transaction.requestDigest())))
                     .orElseGet(() -> {
                         addedTables.checkImported(transaction.changes());
                         return largeRowLimit.commitWithinLimit(
@@ -89,16 +90,22 @@ public final class EmbeddedCommitter {
     }
 
     /**
-     * For a transaction that the schema refuses: returns its key's version if an earlier release stored that key, which so
-     * has no digest of its request. Throws unless the transaction from {@code lenientParser} is its retry.
+     * For a transaction that the schema refuses: returns the version of an expired key with the same request. If an earlier
+     * release stored the key without a digest of its request, it throws unless the transaction from {@code lenientParser} is its retry.
      */
-    public Optional<Long> findEarlierReleaseCommit(String key, Supplier<Transaction> lenientParser) {
-        return callAsWriter(() -> keys.findKey(IdempotencyKeys.computeDigest(key))
+    public Optional<Long> findRefusedRetry(
+            String key, @Nullable UUID requestDigest, Supplier<Transaction> lenientParser) {
+        UUID keyDigest = IdempotencyKeys.computeDigest(key);
+        return callAsWriter(() -> keys.findKey(keyDigest)
                 .filter(known -> known.requestDigest() == null)
                 .map(known -> {
                     retryCheck.checkRefusedRetry(key, known, lenientParser);
                     return known.version();
-                }));
+                })
+                .or(() -> tables.getExpiredKeys()
+                        .findRetriedKey(keyDigest, null, requestDigest)
+                        .filter(known -> retryCheck.isSameRequest(key, known, requestDigest))
+                        .map(IdempotencyKey::version)));
     }
 
     private <T> T callAsWriter(Supplier<T> action) {

@@ -35,19 +35,16 @@ final class ExpiredKeys {
     }
 
     /** Returns the expired key of an earlier transaction with the same changes or request. */
-    Optional<IdempotencyKey> findRetriedKey(UUID keyDigest, Transaction transaction) {
+    Optional<IdempotencyKey> findRetriedKey(
+            UUID keyDigest, @Nullable UUID changesDigest, @Nullable UUID requestDigest) {
         if (!mayHaveEntries) {
             return Optional.empty();
         }
         String sql = "SELECT version FROM %s WHERE key_hash = %s AND (changes_hash = %s OR request_hash = %s)"
-                .formatted(
-                        ALL_SQL,
-                        toHashSql(keyDigest),
-                        toHashSql(transaction.changesDigest()),
-                        toHashSql(transaction.requestDigest()));
+                .formatted(ALL_SQL, toHashSql(keyDigest), toHashSql(changesDigest), toHashSql(requestDigest));
         return database.query(sql, row -> row.getLong(1)).stream()
                 .max(Long::compare)
-                .map(version -> new IdempotencyKey(version, transaction.changesDigest(), transaction.requestDigest()));
+                .map(version -> new IdempotencyKey(version, changesDigest, requestDigest));
     }
 
     /** Adds the rows of store.idempotency_keys that satisfy a condition. */

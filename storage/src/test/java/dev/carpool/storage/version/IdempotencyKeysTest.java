@@ -61,6 +61,9 @@ class IdempotencyKeysTest {
         assertThat(commitChanges("first", FIRST)).isEqualTo(version);
         site.restart();
         assertThat(commitChanges("first", FIRST)).isEqualTo(version);
+        Transaction retry = new Transaction("first", 0, List.of(FIRST));
+        assertThat(site.store.getCommitter().findRefusedRetry("first", retry.requestDigest(), () -> retry))
+                .contains(version);
         assertThat(site.readRows("sales", commitChanges("first", SECOND))).hasSize(1);
     }
 
