@@ -124,6 +124,26 @@ class SavedTableSnapshotTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE inbox RENAME TO old; ALTER TABLE archive RENAME TO inbox",
+                "CREATE OR REPLACE VIEW shared AS SELECT id FROM archive"
+            })
+    void answerAfterARedefinitionCanBeReadAgainAtItsVersion(String sql) throws SQLException {
+        execute(second, "CREATE VIEW shared AS SELECT id FROM inbox");
+        String countSql = "SELECT count(*) FROM " + (sql.startsWith("ALTER") ? "inbox" : "shared");
+        assertThat(queryRows(first, countSql)).containsExactly("3");
+        execute(second, sql);
+
+        assertThat(queryRows(first, countSql)).containsExactly("0");
+        execute(
+                first,
+                "SET carpool.as_of_version = "
+                        + queryRows(first, "SHOW carpool.snapshot_version").getFirst());
+        assertThat(queryRows(first, countSql)).containsExactly("0");
+    }
+
     @Test
     void queryDoesNotSeeHalfOfASwapThatCommitsWhileItRuns() throws SQLException {
         executeDuringNextQuery(SWAP_SQL);

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -34,6 +35,15 @@ public record Redefinitions(long minVersion, Map<String, Long> versionsByName) {
     /** Returns whether a name was dropped or replaced above a snapshot version, even if it has its old definition again. */
     public boolean isRedefinedAfter(String name, long version) {
         return getVersion(name) > version;
+    }
+
+    /** Returns the latest replacement among the names of some saved relations of a namespace, or 0. */
+    public long findLatestVersion(Namespace namespace, Predicate<View> isIncluded) {
+        return namespace.views().values().stream()
+                .filter(view -> !view.isTemporary() && isIncluded.test(view))
+                .mapToLong(view -> getVersion(view.name()))
+                .max()
+                .orElse(0);
     }
 
     Redefinitions raiseMinVersion(long version) {

@@ -4,6 +4,7 @@ import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.log.Outcome;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.log.QueryRecord;
+import dev.carpool.coordinator.log.Redefinitions;
 import dev.carpool.coordinator.log.Submission;
 import dev.carpool.coordinator.schedule.QueryScheduler;
 import dev.carpool.coordinator.schedule.QueryScheduler.ScheduledQuery;
@@ -13,7 +14,9 @@ import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.Membership;
 import dev.carpool.core.fairness.Cost;
 import dev.carpool.core.query.CompiledQuery;
+import dev.carpool.core.query.Namespace;
 import dev.carpool.core.query.ResultColumn;
+import dev.carpool.core.query.View;
 import dev.carpool.protocol.ResultPage;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -191,18 +194,26 @@ final class LeaderTerm implements AutoCloseable {
         }
         boolean hidesPlan =
                 submission.explainMode() != QueryScheduler.ExplainMode.NONE && GrantedViews.hasGrantedView(submission);
-        long tableVersion = submission.pinnedVersion() != 0
+        Namespace namespace = submission.context().namespace();
+        Redefinitions redefinitions = log.getTable().getRedefinitions();
+        boolean isPinned = submission.pinnedVersion() != 0;
+        // An earlier version has other rows under the name of a table that was swapped in.
+        long tableVersion = isPinned
                 ? 0
-                : submission.context().namespace().getTableVersion();
+                : Math.max(namespace.getTableVersion(), redefinitions.findLatestVersion(namespace, View::isTable));
+        // A replaced view does not make its readers wait for an offline site.
+        long viewVersion = isPinned ? 0 : redefinitions.findLatestVersion(namespace, view -> !view.isTable());
         // A query on saved tables alone does not move the cluster to a new version, which every hub would have to
         // reach.
-        boolean needsSnapshot = tableVersion != 0
-                && (!compiled.fragments().isEmpty()
-                        || !compiled.referenceColumns().isEmpty()
-                        || compiled.residualSql().contains(CompiledQuery.SNAPSHOT_VERSION_TOKEN));
-        if (submission.relationVersions().preferredVersion() != 0) {
-            scheduler.requireVersion(submission.relationVersions().preferredVersion());
+        boolean needsSnapshot = !compiled.fragments().isEmpty()
+                || !compiled.referenceColumns().isEmpty()
+                || compiled.residualSql().contains(CompiledQuery.SNAPSHOT_VERSION_TOKEN);
+        long preferredVersion =
+                Math.max(submission.relationVersions().preferredVersion(), needsSnapshot ? viewVersion : 0);
+        if (preferredVersion != 0) {
+            scheduler.requireVersion(preferredVersion);
         }
+        long minAnswerVersion = Math.max(tableVersion, needsSnapshot ? 0 : viewVersion);
         CompletableFuture<QueryScheduler.Completion> execution = scheduler.execute(new ScheduledQuery(
                 query.queryId(),
                 submission.userName(),
@@ -233,7 +244,7 @@ final class LeaderTerm implements AutoCloseable {
                     new Outcome.Succeeded(
                             completion.completedAtMs(),
                             columns,
-                            completion.answer().raiseVersion(tableVersion),
+                            completion.answer().raiseVersion(minAnswerVersion),
                             usage.cost(),
                             usage.waits()));
         });
