@@ -29,6 +29,7 @@ import java.nio.file.PathMatcher;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -189,8 +190,21 @@ public final class ClusterDirectory {
         ClusterSpec.require(
                 catalog.version() == 0 || hasSameColumns(catalog, change.catalog()),
                 spec.schema() + " differs from the cluster's schema; change that with cluster apply");
-        write(spec, catalog, TopologyBuilder.build(spec), (_, hubHost) -> hubHost);
+        write(spec, catalog, copyAdditionTimes(TopologyBuilder.build(spec)), (_, hubHost) -> hubHost);
         return change.steps();
+    }
+
+    /** Keeps the times that {@code cluster apply} has written. Without them, a site takes an added hub for a newer namesake. */
+    private Topology copyAdditionTimes(Topology topology) throws IOException {
+        Map<String, Long> secondsByName = new HashMap<>();
+        for (String name : Topology.getNames(topology.hubs())) {
+            if (Files.exists(getNodeFile(name))) {
+                Topology written = NodeFile.read(getNodeFile(name)).topology();
+                Optional.ofNullable(written.minNotBeforeByName().get(name))
+                        .ifPresent(seconds -> secondsByName.put(name, seconds));
+            }
+        }
+        return topology.withMinNotBefore(secondsByName);
     }
 
     private static boolean hasSameColumns(CatalogSnapshot left, CatalogSnapshot right) {

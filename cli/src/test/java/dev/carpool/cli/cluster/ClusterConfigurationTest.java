@@ -11,6 +11,7 @@ import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.NodeAddress;
+import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.TlsFiles;
 import dev.carpool.core.config.Topology;
 import dev.carpool.transport.security.TlsContexts;
@@ -151,6 +152,25 @@ class ClusterConfigurationTest {
                 .isInstanceOfSatisfying(
                         CarpoolException.class,
                         error -> assertThat(error.getCode()).isEqualTo(ErrorCode.CONFIG_FILE_ERROR));
+    }
+
+    @Test
+    void repeatedConfigurationKeepsTheTimeAtWhichAHubWasAdded() throws IOException {
+        ClusterDirectory cluster = new ClusterDirectory(directory.resolve("cluster"));
+        ClusterSpec spec = createSpec(2, 19, "a.example");
+        cluster.write(spec);
+        NodeConfig site = NodeFile.read(cluster.getNodeFile("site-0"));
+        Map<String, Long> secondsByName = Map.of("hub-2", 1_000_000_000L);
+        cluster.write(
+                spec,
+                site.catalog().getSnapshot(),
+                TopologyBuilder.build(spec).withMinNotBefore(secondsByName),
+                (_, host) -> host);
+
+        cluster.write(spec);
+
+        assertThat(NodeFile.read(cluster.getNodeFile("site-0")).topology().minNotBeforeByName())
+                .isEqualTo(secondsByName);
     }
 
     @Test
