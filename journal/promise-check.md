@@ -14,7 +14,7 @@ The check accepted any stale answer that said so, any refusal, and any wait belo
 | A lagging site needs a cause | It must have a fault while the query runs. | A fault within the answer's age: an unknown age covers every fault. |
 | `load` saw no faults, so it excused everything | `--fault-file`. Without one, no fault is assumed. | |
 | A power loss kept the boot id and the monotonic clock | Each restarted node gets both anew, in its own namespaces. | |
-| Timers fire on a busy CI machine | CI limits a wait to 120 s and accepts refusals. | |
+| Timers fire on a busy CI machine | CI limits a wait to 60 s. | |
 | A planted defect needs certain answers, and one of three short records lacked them | CI plants the defects in a stored sample. | Planting them in CI's own record |
 
 The load now also reads arbitrary past instants, swaps a table with others whose columns have another order, and changes the nodes.

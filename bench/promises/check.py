@@ -226,8 +226,9 @@ def check_exclusions(history: History) -> Iterator[Violation]:
     for answer in history.answers + history.postgres_answers:
         is_requested = "unavailable_sites" in answer.request
         for site_id in answer.excluded_site_ids:
-            # An older answer leaves out a site that has been removed since its version, unless the client has fixed that.
+            # An older answer leaves out a site that has been removed since its version, unless it has returned or the client has fixed that.
             is_removed = site_id == model.ADDED_SITE_ID and history.has_site_removal(answer.version / 1e6, answer.read.end)
+            is_removed &= set(model.SITE_IDS) in history.find_memberships(answer.submit_time, answer.read.end)
             has_outage = any(is_site_offline(history, each, answer.submit_time, answer.read.end) for each in (0, *model.SITE_IDS))
             if is_removed and has_outage and "as_of_version" not in answer.request:
                 continue

@@ -12,5 +12,5 @@
 
 **Cost:** None.
 
-**Test:** `OfflineReadTest` checks that retained data catches up for under a quarter, and that a waiting query adds only its own first transfer. Only the scenario shows the miss.
-An expected failure divided the first transfer of a fine aggregate by that of a total, which only fetching unasked data could have passed. It was replaced.
+**Test:** `OfflineReadTest` checks that retained data catches up for under a quarter, and that a waiting query adds only its own first transfer.
+`catchUpWithAWaitingQueryCostsUnderAQuarterOfTheFirstCopy` is expected to fail. It has the promise's own measure, which only fetching unasked data could meet there.

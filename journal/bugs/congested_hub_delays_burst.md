@@ -16,8 +16,8 @@ It stays open for a link that becomes slow only as the burst is placed. That cos
 
 The remainder was briefly called a limit, since the leader places the burst with the same messages as on a healthy link. That argument covers only the placement. One round trip later the two runs differ, and a warm burst's parts could then also be sent to the standbys, at no cost on the site links. That was not built.
 
-[Hedged reads](../slowest-hub.md) do not fix it: they relieve a hub's workers, and their results still cross its link. In a cold burst with a transfer of 1 s, 10% leaves under 0.1 s to give up on the hub. A rule that quick would also fire at each garbage collection, and repeat the transfers on the site links. So the expected failure has a warm burst.
+[Hedged reads](../slowest-hub.md) do not fix it: they relieve a hub's workers, and their results still cross its link. In a cold burst with a transfer of 1 s, 10% leaves under 0.1 s to give up on the hub. A rule that quick would also fire at each garbage collection, and repeat the transfers on the site links. So a second expected failure has a warm burst.
 
 **Cost:** At most 330 kB/s from the leader on the backbone, at any number of hubs. With 100 hubs, each is probed every 20 s.
 
-**Test:** `CongestedHubTest.slowLinkThatOnlyTheBurstWouldCongestDoesNotDelayIt` models a link by its bandwidth. For a delay that starts with the burst, `congestionThatStartsWithAWarmBurstDoesNotDelayIt` is expected to fail, and `delayThatStartsWithABurstAddsAtMostThreeSeconds` holds the present bound.
+**Test:** `CongestedHubTest.slowLinkThatOnlyTheBurstWouldCongestDoesNotDelayIt` models a link by its bandwidth. For a delay that starts with the burst, `congestionThatStartsWithABurstDoesNotDelayIt` and `congestionThatStartsWithAWarmBurstDoesNotDelayIt` are expected to fail, and `delayThatStartsWithABurstAddsAtMostThreeSeconds` holds the present bound.

@@ -31,6 +31,13 @@ class CongestedHubTest {
                 .isLessThanOrEqualTo(MAX_WAIT_RATIO);
     }
 
+    @Test
+    @ExpectedToFail(value = "congested_hub_delays_burst", withExceptions = AssertionError.class)
+    void congestionThatStartsWithABurstDoesNotDelayIt() {
+        assertThat(measureWaitRatio(hub -> hub.linkDelay = LINK_DELAY, Duration.ZERO))
+                .isLessThanOrEqualTo(MAX_WAIT_RATIO);
+    }
+
     /** Every hub holds the burst's columns, so also sending its reads to the standbys would cost nothing on the site links. */
     @Test
     @ExpectedToFail(value = "congested_hub_delays_burst", withExceptions = AssertionError.class)

@@ -248,6 +248,21 @@ class OfflineReadTest {
         }
     }
 
+    /** The promise counts every transfer after an outage, also the first one of a query that has waited. */
+    @ExpectedToFail(value = "catch_up_includes_first_transfers", withExceptions = AssertionError.class)
+    @Test
+    void catchUpWithAWaitingQueryCostsUnderAQuarterOfTheFirstCopy() {
+        try (TestingHub hub = new TestingHub(sources, TestingHub.AGGREGATES, directory)) {
+            hub.verifyRead(TOTAL_SLICE, 1);
+            long firstBytes = hub.gateway.byteCount.getAndSet(0);
+            findOfflineVersion(hub, FINE_SLICE);
+            hub.gateway.connectedSites = SITE;
+            hub.verifyRead(FINE_SLICE, sources.getVersion());
+
+            assertThat((double) hub.gateway.byteCount.get() / firstBytes).isLessThan(0.25);
+        }
+    }
+
     /** The waiting query's first transfer is as large without an outage, so only the rest counts. */
     @Test
     void catchUpWithAWaitingQueryAddsOnlyTheFirstTransferOfThatQuery() {
