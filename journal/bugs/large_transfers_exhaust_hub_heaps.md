@@ -14,16 +14,20 @@
 | Over 50 MiB of codec models of waiting column transfers | A transfer reserves its models before it decodes. Those that no query awaits have their own queue, since they pause during a burst. |
 | Payloads that waited for their decoding | They count as downloads until then. The pool always grants a first download, so counting them without a purpose had bounded nothing. |
 | The chunks of fragments and preaggregations | `ResultMemory` reserves them as they grow. An evaluation that does not fit discards them, waits for memory, and runs once more. |
-| A residual's input, or a fragment with its partitions, beyond the heap | Above half of the heap, the query fails with 54000. |
+| Chunks beyond the heap, from 600 MB of texts in a distinct count or a self-join | `ChunkBudget` gives the chunks of all running steps five eighths of the heap, counted in the collector's regions. A step beyond that fails with 54000. A large one that exceeds it only with others fails with 53200, and the leader repeats it a few times. |
 
 The reproduction now passes, with 16 processors and a heap of 512 MiB at each hub. Its dashboards timed out while the corrections ran, and the last query took 50 s:
 the 16 nodes shared six cores at a load average of 200, and the hubs' workers were idle while they waited for the sites.
 
+**Still open:** On 600 MB of distinct texts, each of six heavy queries alone now gets an answer or an error from hubs of 512 MiB. Twelve at once, each on a sixth or a quarter of the rows, still ended one.
+Its heap had 247 MiB of chunks, 119 in partly used regions, and over 60 of dictionaries, most of them from `GroupEstimator`'s samples, which no pool counts. Half of the heap in regions as the budget, and a spill of chunks, have not been tried. No test shows this.
+
 **What failed on the way:** Limiting only the partitioner moved the failure to the transfers. Fewer workers alone (0f24a37c) ended a hub sooner, after 8 to 14 corrections instead of 38 to 40, because more transfers then waited with their models.
 A worker cannot wait for a fragment's memory, since the holder's other tasks may be queued behind it. A second attempt first reserved the whole of a small pool, which serialized all scans, and now takes half.
-Five eighths of the heap as the limit of an input was too much: 301 MiB of chunks took another 139 in partly used regions.
+Counting the chunks' lengths failed at five eighths and at half of the heap: 255 MiB of them took another 171 in partly used regions. A limit for each step was not enough either: one side of a join was partitioned while the other was evaluated, each with the pool's first reservation of its purpose.
+Then a hub that had taken over the other's sites held the first group's chunks, uncounted, while it evaluated the second.
 
-**Cost:** A hub with a heap below 2 GiB can have fewer workers than cores. A large fragment can be computed twice. Chunks still cannot spill, so a small hub refuses a query that a spill would answer.
+**Cost:** A hub with a heap below 2 GiB can have fewer workers than cores. A large fragment can be computed twice. Chunks still cannot spill, so a small hub refuses a query that a spill would answer, and a large query can fail for another's chunks.
 
 **Test:** `ResultMemoryTest`, `TransferDecodingTest`, `ChunkIoTest.aBatchOfManyColumnsHasFewerRows` and `HubExecutorTest.refusesAnInputThatExceedsTheHeapWithoutReadingIt` each failed without their fix.
-`HubStoreSettingsTest`, `BulkChangeTest.anAggregateThatIsTooLargeToMergeIsFetchedWhole` and `HubExecutorTest.partitioningWaitsWhileOtherDecodedRowsFillItsLimit` cover the rest, except the limit on partitions.
+`ChunkBudgetTest`, `HubStoreSettingsTest`, `BulkChangeTest.anAggregateThatIsTooLargeToMergeIsFetchedWhole` and `HubExecutorTest.partitioningWaitsWhileOtherDecodedRowsFillItsLimit` cover the rest, except that no test has the partitioner or a takeover count its chunks.

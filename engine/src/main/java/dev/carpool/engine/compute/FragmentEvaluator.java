@@ -148,13 +148,11 @@ public final class FragmentEvaluator implements AutoCloseable {
                     Settings.EMPTY.get(HubComputeSettings.HUB_AGGREGATE_REPEAT_COUNT));
         }
 
-        /** Returns a hub's options, and sets the memory limit of its database. Chunks cannot spill, so the heap also limits them. */
+        /** Returns a hub's options, and sets the memory limit of its database. */
         static Options from(Settings settings, Database database) {
             return new Options(
                     settings.get(PlannerSettings.SHARING) == SharingMode.FULL,
-                    Math.min(
-                            settings.get(HubComputeSettings.HUB_MAX_FRAGMENT_MIB),
-                            (Runtime.getRuntime().maxMemory() >> 20) / 2),
+                    settings.get(HubComputeSettings.HUB_MAX_FRAGMENT_MIB),
                     DatabaseMemory.from(settings).createGuard(database),
                     settings.get(HubComputeSettings.HUB_AGGREGATE_REPEAT_COUNT));
         }

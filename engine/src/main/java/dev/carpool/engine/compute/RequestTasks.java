@@ -2,6 +2,7 @@ package dev.carpool.engine.compute;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.engine.memory.ChunkBudget;
 import dev.carpool.storage.CancellationScope;
 import dev.carpool.storage.columnar.UnsupportedAggregationException;
 import dev.carpool.transport.codec.ChunkCodec;
@@ -36,6 +37,7 @@ public final class RequestTasks {
     private final AtomicLong workerNanos = new AtomicLong();
     private final AtomicLong partialRowCount = new AtomicLong();
     private final AtomicLong resultBytes = new AtomicLong();
+    private final AtomicLong resultHeapBytes = new AtomicLong();
     private final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
 
     private volatile CostHistory.@Nullable Prediction prediction;
@@ -123,7 +125,8 @@ public final class RequestTasks {
     /** Forgets the failure and the chunks of an attempt whose tasks have all ended. */
     void restart() {
         failure.set(null);
-        resultMemory.subtractBytes(resultBytes.getAndSet(0));
+        resultBytes.set(0);
+        resultMemory.subtractBytes(resultHeapBytes.getAndSet(0));
     }
 
     /** Returns the number of tasks among which the request's predicted CPU time must be divided, at least 1. */
@@ -157,10 +160,11 @@ public final class RequestTasks {
         if (resultBytes.addAndGet(chunk.length) > maxResultMib << 20) {
             throw new CarpoolException(
                     ErrorCode.PROGRAM_LIMIT_EXCEEDED,
-                    "A fragment exceeds %d MiB, the lesser of hub.max_fragment_mib and half of the hub's heap; add a filter or an aggregate"
-                            .formatted(maxResultMib));
+                    "A fragment exceeds hub.max_fragment_mib=%d; add a filter or an aggregate".formatted(maxResultMib));
         }
-        resultMemory.addBytes(chunk.length);
+        long heapBytes = ChunkBudget.measureChunk(chunk);
+        resultHeapBytes.addAndGet(heapBytes);
+        resultMemory.addBytes(heapBytes);
         return chunk;
     }
 

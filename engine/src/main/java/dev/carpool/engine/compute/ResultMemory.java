@@ -1,6 +1,7 @@
 package dev.carpool.engine.compute;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import dev.carpool.engine.memory.ChunkBudget;
 import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.engine.memory.MemoryPool.Purpose;
 import java.util.function.Function;
@@ -17,6 +18,7 @@ final class ResultMemory {
 
     private final MemoryPool memory;
     private final long grantedBytes;
+    private final ChunkBudget.Account account = ChunkBudget.PROCESS.openAccount();
 
     @GuardedBy("this")
     private MemoryPool.@Nullable Reservation reservation;
@@ -52,6 +54,12 @@ final class ResultMemory {
     /** Counts a chunk, or stops a first attempt by throwing. */
     synchronized void addBytes(long addedBytes) {
         byteCount += addedBytes;
+        growReservation();
+        account.addBytes(addedBytes);
+    }
+
+    @GuardedBy("this")
+    private void growReservation() {
         if (byteCount <= Math.max(grantedBytes, memory.getCapacityBytes() / UNRESERVED_DIVISOR)) {
             return;
         }
@@ -68,10 +76,11 @@ final class ResultMemory {
     /** Forgets chunks that were discarded. The reservation follows at the next chunk. */
     synchronized void subtractBytes(long discardedBytes) {
         byteCount -= discardedBytes;
+        account.addBytes(-discardedBytes);
     }
 
     private <T> T runAttempt(Function<ResultMemory, T> evaluation) {
-        try {
+        try (account) {
             return evaluation.apply(this);
         } finally {
             releaseReservation();

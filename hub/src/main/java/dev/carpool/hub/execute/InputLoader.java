@@ -1,6 +1,7 @@
 package dev.carpool.hub.execute;
 
 import dev.carpool.engine.compute.WorkerPool;
+import dev.carpool.engine.memory.ChunkBudget;
 import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.transport.codec.ChunkCodec;
 import java.util.List;
@@ -24,9 +25,10 @@ record InputLoader(MemoryPool memory, WorkerPool workers) {
                         .mapToLong(PartialResultData::byteCount)
                         .sum();
         try (MemoryPool.Reservation _ = requiredBytes == 0
-                ? null
-                : task.reserve(memory, memory.chooseFragmentPurpose(requiredBytes), requiredBytes)) {
-            List<List<byte[]>> chunks = task.await(window.fetcher.loadChunks(inputs));
+                        ? null
+                        : task.reserve(memory, memory.chooseFragmentPurpose(requiredBytes), requiredBytes);
+                ChunkBudget.Account account = ChunkBudget.PROCESS.openAccount()) {
+            List<List<byte[]>> chunks = task.await(window.fetcher.loadChunks(inputs, account));
             return workers.callUnbounded(
                     chunks.stream().mapToLong(ChunkCodec::getRowCount).sum(), () -> {
                         if (task.result.isDone()) {

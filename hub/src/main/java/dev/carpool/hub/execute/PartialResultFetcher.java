@@ -1,5 +1,6 @@
 package dev.carpool.hub.execute;
 
+import dev.carpool.engine.memory.ChunkBudget;
 import dev.carpool.protocol.HubMethods;
 import dev.carpool.protocol.PartialResult;
 import dev.carpool.protocol.PartialResultReply;
@@ -45,14 +46,28 @@ final class PartialResultFetcher {
 
     /** Returns the chunks of each input. The caller has reserved the memory of the large partial results. */
     CompletableFuture<List<List<byte[]>>> loadChunks(List<List<PartialResultData>> inputs) {
-        ChunkLimit.verifyBytes(inputs.stream()
-                .flatMap(List::stream)
-                .mapToLong(PartialResultData::byteCount)
-                .sum());
         return Replies.collectAll(inputs.stream()
                 .map(partialResults -> Replies.concatenateAll(
                         partialResults.stream().map(this::loadChunks).toList()))
                 .toList());
+    }
+
+    /** Like the other method, and counts the chunks first. This hub's own are left out while it loads them, since it may compute them again. */
+    CompletableFuture<List<List<byte[]>>> loadChunks(
+            List<List<PartialResultData>> inputs, ChunkBudget.Account account) {
+        List<PartialResultData> parts = inputs.stream().flatMap(List::stream).toList();
+        long ownBytes = parts.stream()
+                .filter(part -> part.partialResult().hub().equals(services.hubName()))
+                .mapToLong(part -> ChunkBudget.estimateChunks(part.byteCount()))
+                .sum();
+        account.addBytes(parts.stream()
+                .mapToLong(part -> ChunkBudget.estimateChunks(part.byteCount()))
+                .sum());
+        account.addBytes(-ownBytes);
+        return loadChunks(inputs).thenApply(chunks -> {
+            account.addBytes(ownBytes);
+            return chunks;
+        });
     }
 
     private CompletableFuture<List<byte[]>> loadChunks(PartialResultData aggregateRows) {

@@ -3,6 +3,7 @@ package dev.carpool.hub.execute;
 import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.engine.compute.WorkerPool;
+import dev.carpool.engine.memory.ChunkBudget;
 import dev.carpool.engine.memory.DecodingLimiter;
 import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.hub.residual.DistinctCounter;
@@ -14,7 +15,7 @@ import dev.carpool.transport.codec.ColumnBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -130,18 +131,29 @@ record PartialResultPartitioner(
             PartialResult.Partition partition,
             int minAggregateRowCount,
             Function<List<byte[]>, List<List<byte[]>>> work) {
-        AtomicLong heldBytes = new AtomicLong(whole.byteCount());
-        return Replies.collectAll(
-                ChunkPartitioner.groupChunks(whole.chunks(), partition.count(), minAggregateRowCount).stream()
-                        .map(chunks -> submitTask(whole.profile().aggregateRowCount(), () -> {
-                            ChunkLimit.verifyBytes(heldBytes.get());
-                            List<List<byte[]>> partitions = work.apply(chunks);
-                            ChunkLimit.verifyBytes(heldBytes.addAndGet(partitions.stream()
-                                    .mapToLong(ChunkCodec::getByteCount)
-                                    .sum()));
-                            return partitions;
-                        }))
-                        .toList());
+        ChunkBudget.Account account = ChunkBudget.PROCESS.openAccount();
+        AtomicBoolean hasEnded = new AtomicBoolean();
+        Function<List<byte[]>, List<List<byte[]>>> countedWork = chunks -> {
+            List<List<byte[]>> partitions = hasEnded.get() ? List.of() : work.apply(chunks);
+            account.addBytes(partitions.stream()
+                    .flatMap(List::stream)
+                    .mapToLong(ChunkBudget::measureChunk)
+                    .sum());
+            return partitions;
+        };
+        return CompletableFuture.completedFuture(whole.chunks().stream()
+                        .mapToLong(ChunkBudget::measureChunk)
+                        .sum())
+                .thenAccept(account::addBytes)
+                .thenCompose(_ -> Replies.collectAll(
+                        ChunkPartitioner.groupChunks(whole.chunks(), partition.count(), minAggregateRowCount).stream()
+                                .map(chunks -> submitTask(
+                                        whole.profile().aggregateRowCount(), () -> countedWork.apply(chunks)))
+                                .toList()))
+                .whenComplete((_, _) -> {
+                    hasEnded.set(true);
+                    account.close();
+                });
     }
 
     <T> CompletableFuture<T> submitTask(long inputRowCount, Supplier<T> work) {

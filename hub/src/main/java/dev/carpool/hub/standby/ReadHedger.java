@@ -4,11 +4,13 @@ import com.google.errorprone.annotations.concurrent.GuardedBy;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.fairness.WorkOwner;
 import dev.carpool.engine.compute.WorkerPool;
+import dev.carpool.engine.memory.ChunkBudget;
 import dev.carpool.hub.standby.EvaluateFragment.Reply;
 import dev.carpool.hub.standby.EvaluateFragment.Status;
 import dev.carpool.transport.codec.ChunkCodec;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -93,11 +95,19 @@ public final class ReadHedger {
     public List<byte[]> evaluateRead(ColumnRead read, LocalEvaluator evaluator) {
         recentReads.stopRepeating();
         List<IntRanges> groups = standbys.groupByPrimary(read.slice().sites());
-        return groups.size() == 1
-                ? evaluateGroup(read, evaluator)
-                : groups.stream()
-                        .flatMap(sites -> evaluateGroup(read.selectSites(sites), evaluator).stream())
-                        .toList();
+        if (groups.size() == 1) {
+            return evaluateGroup(read, evaluator);
+        }
+        List<byte[]> chunks = new ArrayList<>();
+        try (ChunkBudget.Account account = ChunkBudget.PROCESS.openAccount()) {
+            for (IntRanges sites : groups) {
+                List<byte[]> added = evaluateGroup(read.selectSites(sites), evaluator);
+                account.addBytes(
+                        added.stream().mapToLong(ChunkBudget::measureChunk).sum());
+                chunks.addAll(added);
+            }
+        }
+        return chunks;
     }
 
     private List<byte[]> evaluateGroup(ColumnRead read, LocalEvaluator evaluator) {
