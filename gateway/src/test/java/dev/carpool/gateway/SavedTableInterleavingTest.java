@@ -19,6 +19,9 @@ class SavedTableInterleavingTest {
     private static final long FIRST_SEED = Long.getLong("carpool.seed", 0);
     private static final int HISTORY_COUNT = Integer.getInteger("carpool.historyCount", 12);
 
+    /** Its history has a DELETE after two transactions have inserted one key. */
+    private static final long DUPLICATE_KEY_SEED = 37;
+
     private static TestingCoordinators cluster;
 
     @BeforeAll
@@ -40,6 +43,8 @@ class SavedTableInterleavingTest {
     }
 
     static LongStream listSeeds() {
-        return LongStream.range(FIRST_SEED, FIRST_SEED + HISTORY_COUNT);
+        return LongStream.concat(
+                        LongStream.range(FIRST_SEED, FIRST_SEED + HISTORY_COUNT), LongStream.of(DUPLICATE_KEY_SEED))
+                .distinct();
     }
 }

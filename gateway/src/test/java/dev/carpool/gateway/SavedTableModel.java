@@ -155,7 +155,13 @@ final class SavedTableModel {
             boolean hasConflict = level == IsolationLevel.READ_COMMITTED
                     ? pendingChanges.stream().anyMatch(this::mayConflict)
                     : statement.names().stream().anyMatch(name -> isNameOutdated(name, chooseCommitIndex(latestIndex)));
-            return expectation.permitFailure(hasConflict, SERIALIZATION_FAILURE);
+            // A concurrent commit has inserted a key that this transaction has inserted too.
+            boolean deletesBesideDuplicateKey = expectation.effect().stream()
+                    .flatMap(effect -> effect.changes().stream())
+                    .anyMatch(change -> change instanceof Change.Delete
+                            && SavedTableState.hasDuplicateKey(
+                                    getVisibleState(latestIndex).getRows(change.tableId())));
+            return expectation.permitFailure(hasConflict || deletesBesideDuplicateKey, SERIALIZATION_FAILURE);
         }
 
         /** Records a statement that has succeeded. */
