@@ -32,4 +32,6 @@ A query's age counts for at most 20 s in the order of tasks, so behind a longer 
 
 Longer runs of the first two agreed: the median wait was 7 s and 32 s, and without the bound 9 queries timed out. The overload was detected much later, and queries ran again for their snapshots' age. The order of tasks may not be the only cause of the late detection.
 
+The final version answered all 9,376 queries of the run with the restart, with a median wait of 4.7 s and none refused or stale. The oracle agreed with the 88 that it compared. Few queries were running at the kill, and the saved aggregates were small, so that run does not test a slow load.
+
 **Cost:** After a restart, a large read waits for a slow load instead of scanning.
