@@ -149,7 +149,7 @@ public final class ClusterRestore {
         if (!offlineSites.isEmpty()) {
             output.accept(
                     "Sites: site_ids=%s are offline. If one of them was restored, confirm again once it has connected"
-                            .formatted(offlineSites));
+                            .formatted(offlineSites.stream().boxed().toList()));
         }
         Set<String> names = planned.getNodeNames();
         status.nodesAhead().stream()

@@ -72,7 +72,7 @@ public final class FragmentEvaluator implements AutoCloseable {
     private final WorkerPool workers;
     private final TaskSizes sizes;
     private final MemoryPool memory;
-    private final ComputeCaches caches;
+    final ComputeCaches caches;
     private final ColumnAggregator aggregator;
     private final long maxAggregationBytes;
     private final long maxResultMib;

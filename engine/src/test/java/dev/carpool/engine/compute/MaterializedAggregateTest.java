@@ -39,6 +39,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.concurrent.Semaphore;
+import java.time.Duration;
+import dev.carpool.engine.scan.ChangedRowsPermit;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
@@ -214,6 +218,32 @@ class MaterializedAggregateTest {
         } finally {
             resumed.complete(true);
         }
+    }
+
+    /** The read can scan instead, or leave its worker to other tasks. */
+    @Test
+    @ExpectedToFail(value = "hub_stalls_after_restart", withExceptions = AssertionError.class)
+    void readDoesNotBlockWhileAnotherTaskHoldsManyChangedRows() throws InterruptedException {
+        String sql = "SELECT channel, site_id, sum(amount) FROM sales GROUP BY 1, 2";
+        replaceEvaluator(4 << 20, TaskSizes.DEFAULT, NEVER);
+        materialize(sql);
+        IntStream.range(0, 14).forEach(_ -> replicas.advance(ALL_SITES));
+        Thread reader;
+        boolean isBlocked = false;
+        try (ChangedRowsPermit permit = reads.evaluator.caches.createChangedRowsPermit()) {
+            permit.addRows(Integer.MAX_VALUE);
+            reader = Thread.ofPlatform()
+                    .start(() -> assertMatchesSql(createRead(sql, ALL_SITES), replicas.getVersion()));
+            while (!isBlocked && !reader.join(Duration.ofMillis(10))) {
+                isBlocked = Thread.getAllStackTraces().values().stream()
+                        .flatMap(Arrays::stream)
+                        .anyMatch(frame -> frame.getClassName().equals(Semaphore.class.getName())
+                                && frame.getMethodName().equals("acquireUninterruptibly"));
+            }
+        }
+        reader.join();
+
+        assertThat(isBlocked).as("a thread waits for the permit without a timeout").isFalse();
     }
 
     /** Only an intact manifest tells which aggregates to build again. */
