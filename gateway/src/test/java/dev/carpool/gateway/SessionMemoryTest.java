@@ -25,6 +25,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.PGConnection;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.PGStream;
+import org.postgresql.core.QueryExecutorBase;
+import java.lang.reflect.Field;
+import java.nio.charset.StandardCharsets;
 
 /** Runs a coordinator in a process with a small heap. */
 @Timeout(300)
@@ -85,6 +90,48 @@ final class SessionMemoryTest {
     }
 
     @Test
+    void valuesOfAShortInsertCountAgainstItsUser(@TempDir Path directory) throws Exception {
+        Process server = startServer(directory);
+        try (Connection connection =
+                        DriverManager.getConnection(readUrl(server) + "?preferQueryMode=simple", "ann", "ann");
+                Statement statement = connection.createStatement()) {
+            statement.execute("CREATE TEMP TABLE pairs (a integer, b integer)");
+            assertThatThrownBy(() -> {
+                        for (int index = 0; index < 2000; index++) {
+                            statement.execute("PREPARE s%d AS SELECT /* %s */ 1".formatted(index, "x".repeat(30_000)));
+                        }
+                    })
+                    .hasFieldOrPropertyWithValue("SQLState", "53200");
+            String sql = "INSERT INTO pairs VALUES %s(1,1)".formatted("(1,1),".repeat(2500));
+
+            assertThatThrownBy(() -> statement.execute(sql)).hasFieldOrPropertyWithValue("SQLState", "53200");
+            statement.execute("DEALLOCATE ALL");
+            assertThat(statement.executeUpdate(sql)).isEqualTo(2501);
+        } finally {
+            server.destroyForcibly().waitFor();
+        }
+    }
+
+    @Test
+    void refusedParseLeavesNoEarlierUnnamedStatementToBind(@TempDir Path directory) throws Exception {
+        Process server = startServer(directory);
+        try (Connection connection = DriverManager.getConnection(readUrl(server), "ann", "ann")) {
+            // pgjdbc never binds after a failed Parse, so this writes to its socket.
+            Field field = QueryExecutorBase.class.getDeclaredField("pgStream");
+            field.setAccessible(true);
+            PGStream stream = (PGStream)
+                    field.get(connection.unwrap(BaseConnection.class).getQueryExecutor());
+
+            assertThat(exchangeMessage(stream, 'P', "\0SELECT 1\0\0\0")).isEqualTo("1Z");
+            assertThat(exchangeMessage(stream, 'P', "\0SELECT 2" + " ".repeat(7 << 20) + "\0\0\0"))
+                    .isEqualTo("EZ");
+            assertThat(exchangeMessage(stream, 'B', "\0".repeat(8))).isEqualTo("EZ");
+        } finally {
+            server.destroyForcibly().waitFor();
+        }
+    }
+
+    @Test
     void scriptOfManyShortStatementsCountsThemAll() {
         long byteCount = StatementParser.parseSources("SELECT 1;".repeat(1000)).stream()
                 .mapToLong(StatementSource::estimateParsedBytes)
@@ -92,6 +139,22 @@ final class SessionMemoryTest {
 
         // A parsed statement of this kind holds two records and two strings, about 150 bytes.
         assertThat(byteCount).isGreaterThanOrEqualTo(1000 * 150);
+    }
+
+    /** Sends a message and a Sync, and returns the types of the replies. */
+    private static String exchangeMessage(PGStream stream, char type, String body) throws IOException {
+        stream.sendChar(type);
+        stream.sendInteger4(4 + body.length());
+        stream.send(body.getBytes(StandardCharsets.US_ASCII));
+        stream.sendChar('S');
+        stream.sendInteger4(4);
+        stream.flush();
+        StringBuilder replyTypes = new StringBuilder();
+        while (replyTypes.indexOf("Z") < 0) {
+            replyTypes.append((char) stream.receiveChar());
+            stream.skip(stream.receiveInteger4() - 4);
+        }
+        return replyTypes.toString();
     }
 
     private static String readUrl(Process server) {

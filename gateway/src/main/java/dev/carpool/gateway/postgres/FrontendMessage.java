@@ -28,6 +28,10 @@ final class FrontendMessage {
         return type;
     }
 
+    boolean isDiscarded() {
+        return error != null;
+    }
+
     char readByte() {
         return (char) Byte.toUnsignedInt(readBytes(1).get());
     }

@@ -43,9 +43,10 @@ final class QueryProtocol {
     private static final Semaphore LARGE_INSERTS =
             new Semaphore(Math.toIntExact(1 + (Runtime.getRuntime().maxMemory() >> 31)), true);
 
-    private static final int MIN_LONG_SQL_LENGTH = 64 << 10;
+    /** The parsed values of a text can take 30 times its length, in every session at once. */
+    private static final int MIN_LONG_SQL_LENGTH = 4 << 10;
 
-    /** Those of any other text can take 40 MiB. A permit ends before the statement runs, so no client or site can hold it. */
+    /** The tokens of a text of 1 MiB can take 40 MiB. A permit ends before the statement runs, so no client or site can hold it. */
     private static final Semaphore LONG_TEXT_PARSERS =
             new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() >> 29, 1, 1024), true);
 
@@ -105,6 +106,10 @@ final class QueryProtocol {
     }
 
     private void handleMessage(FrontendMessage message) throws IOException {
+        if (message.isDiscarded() && (message.getType() == 'P' || message.getType() == 'Q')) {
+            // The message may have replaced the unnamed statement, which a later Bind must then not find.
+            session.getStatements().remove("");
+        }
         switch (message.getType()) {
             case 'Q' -> handleQuery(message.readString());
             case 'P' -> handleParse(message);
