@@ -82,3 +82,26 @@ The paused zone resumes at second 2260. One hub is paused half a second into the
 
 Is the [stall after a restart of all nodes](bugs/hub_stalls_after_restart.md) gone, and what do the hubs' new memory reservations cost the main job? The stall hit one hub of 20 after 40 minutes of load, and a small cluster
 showed only its log lines. So the third run is repeated with the same layout, data, trace and faults. No change since was tuned on its templates.
+
+## Run at 68001c11
+
+**The stall is not gone, but worse.** [Its record](bugs/hub_stalls_after_restart.md#the-second-run) has what the thread dumps showed. The run took about 470 core-hours.
+The machines differ between runs, so a difference below a factor of 2 shows nothing about the code.
+
+| Median, p99, s | 4cfc6826 | 68001c11 |
+| --- | --- | --- |
+| Cold burst | 23, 67 | 23, 44 |
+| Second burst | 1.2, 5.9 | 1.1, 12 |
+| Between bursts | 0.09, 1.6 | 0.14, 3.0 |
+| Third burst | 0.8, 9.6 | 0.9, 7.4 |
+| A hub's CPU-s in it | 39 | 43 |
+| A burst of 10,000 | 8.8, 29 | 8.1, 28 |
+| A zone's loss | 5.7, 14 | 8.1, 11 |
+| One hub's loss | 2.8, 6.3 | 2.4, 4.8 |
+| Power loss | 59, 237, from the restart | 130, over 300, from the submission |
+| Timeouts | 1 | 114 |
+| Links, GB | 13.8 | 16.8 |
+
+- The memory reservations show no cost in the bursts' waits.
+- **The links carried a fifth more.** The cause was not examined. This build lacks the fix of `standby_undoes_bulk_change`.
+- The store's pause began about 25 s late. The paused coordinator was the last one seen as the leader, which was not confirmed. No profiler ran before the restart.

@@ -1,6 +1,6 @@
 # hub_stalls_after_restart
 
-**Found by:** the [run at 640 sites](../where-the-time-goes.md#why-the-last-ones-were-last-and-what-stands-in-the-way), whose logs are gone. **Its cause is not proven, and it has not been repeated.**
+**Found by:** the [run at 640 sites](../where-the-time-goes.md#why-the-last-ones-were-last-and-what-stands-in-the-way), whose logs are gone. **It is still open.** A second run repeated it after the fixes below, and [showed a cause](#the-second-run).
 
 **Symptom:** After a restart of all nodes, one hub read little for 180 s. It logged idle workers, 4.5 GB of reserved memory, one long residual, and stalled reads of a few sites with retained aggregates.
 
@@ -11,7 +11,7 @@
 - The log counted the threads that its own, idle account could start, since a light user overtakes a heavy one. It now has the running and the waiting tasks.
 - The reserved memory was that of the materialized aggregates, as it probably was at 640 sites, where they took 4 to 4.7 GB.
 
-So that hub was probably not blocked, but had a backlog.
+So that hub seemed to have a backlog, and not to be blocked. That was only half of it.
 
 ## Causes and fixes
 
@@ -35,3 +35,22 @@ Longer runs of the first two agreed: the median wait was 7 s and 32 s, and witho
 The final version answered all 9,376 queries of the run with the restart, with a median wait of 4.7 s and none refused or stale. The oracle agreed with the 88 that it compared. Few queries were running at the kill, and the saved aggregates were small, so that run does not test a slow load.
 
 **Cost:** After a restart, a large read waits for a slow load instead of scanning.
+
+## The second run
+
+At 640 sites and 68001c11, 114 of the burst's 2,000 queries timed out, against 1 before. The queues were empty 315 s after the restart. That build had the two fixes, but lacked the age bound, which was restored later.
+So the run cannot tell whether the fixes helped.
+
+Thread dumps and recordings of three hubs showed:
+
+- Each loaded about 200 aggregates of 4.2 to 4.6 GB in 37 to 94 s.
+- Reads and maintenance then moved them across the reference keys that had changed since they were saved. `Maintenance.applyChangedKeys` had 27 to 43% of the CPU samples.
+- 7 to 10 threads of each hub were blocked in `ChangedRowsPermit.addRows`, which admits one large task. Its holder was searching segments that were not in the page cache, and one hub had 56% of iowait.
+- Other workers waited for those aggregates' locks, and 1,100 to 1,400 tasks waited for workers.
+
+A read limits its wait for an aggregate's lock by what a scan would cost, but not its wait for the permit. The permit came with the [bound on bulk changes](../hub-change-memory.md), so the stall is partly that fix's cost.
+The hubs also computed for 41% of the time, and 926 CPU-s at the median, so ending the wait alone may not suffice.
+
+**To try:** let a read give up the permit as it does the lock, admit large tasks by their total rows, do not count the selections that aggregates share, and move loaded aggregates together before reads need them. None was tried, since no time was left for a run that could check it.
+
+**Test:** `MaterializedAggregateTest.readDoesNotBlockWhileAnotherTaskHoldsManyChangedRows` is an expected failure. It shows the unbounded wait, and not the CPU time.

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.carpool.gateway.session.StatementParser;
 import dev.carpool.gateway.session.StatementSource;
 import java.io.IOException;
+import java.lang.reflect.Field;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -28,8 +30,6 @@ import org.postgresql.PGConnection;
 import org.postgresql.core.BaseConnection;
 import org.postgresql.core.PGStream;
 import org.postgresql.core.QueryExecutorBase;
-import java.lang.reflect.Field;
-import java.nio.charset.StandardCharsets;
 
 /** Runs a coordinator in a process with a small heap. */
 @Timeout(300)
@@ -119,8 +119,8 @@ final class SessionMemoryTest {
             // pgjdbc never binds after a failed Parse, so this writes to its socket.
             Field field = QueryExecutorBase.class.getDeclaredField("pgStream");
             field.setAccessible(true);
-            PGStream stream = (PGStream)
-                    field.get(connection.unwrap(BaseConnection.class).getQueryExecutor());
+            PGStream stream =
+                    (PGStream) field.get(connection.unwrap(BaseConnection.class).getQueryExecutor());
 
             assertThat(exchangeMessage(stream, 'P', "\0SELECT 1\0\0\0")).isEqualTo("1Z");
             assertThat(exchangeMessage(stream, 'P', "\0SELECT 2" + " ".repeat(7 << 20) + "\0\0\0"))

@@ -21,6 +21,7 @@ import dev.carpool.engine.compute.FragmentEvaluator.Request;
 import dev.carpool.engine.compute.FragmentEvaluator.RowInput;
 import dev.carpool.engine.compute.TestingReads.Read;
 import dev.carpool.engine.memory.MemoryPool;
+import dev.carpool.engine.scan.ChangedRowsPermit;
 import dev.carpool.engine.scan.ComputeCaches;
 import dev.carpool.engine.scan.ComputeContext;
 import dev.carpool.engine.scan.ScanSource;
@@ -35,19 +36,17 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.concurrent.Semaphore;
-import java.time.Duration;
-import dev.carpool.engine.scan.ChangedRowsPermit;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -61,6 +60,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Compares reads of materialized aggregates with plain SQL, while rows, reference tables and replicas change. The
@@ -243,7 +243,9 @@ class MaterializedAggregateTest {
         }
         reader.join();
 
-        assertThat(isBlocked).as("a thread waits for the permit without a timeout").isFalse();
+        assertThat(isBlocked)
+                .as("a thread waits for the permit without a timeout")
+                .isFalse();
     }
 
     /** Only an intact manifest tells which aggregates to build again. */
