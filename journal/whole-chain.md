@@ -83,12 +83,12 @@ The paused zone resumes at second 2260. One hub is paused half a second into the
 Is the [stall after a restart of all nodes](bugs/hub_stalls_after_restart.md) gone, and what do the hubs' new memory reservations cost the main job? The stall hit one hub of 20 after 40 minutes of load, and a small cluster
 showed only its log lines. So the third run is repeated with the same layout, data, trace and faults. No change since was tuned on its templates.
 
-## Run at 68001c11
+## Run at 8e1fcd32
 
 **The stall is not gone, but worse.** [Its record](bugs/hub_stalls_after_restart.md#the-second-run) has what the thread dumps showed. The run took about 470 core-hours.
 The machines differ between runs, so a difference below a factor of 2 shows nothing about the code.
 
-| Median, p99, s | 4cfc6826 | 68001c11 |
+| Median, p99, s | 4cfc6826 | 8e1fcd32 |
 | --- | --- | --- |
 | Cold burst | 23, 67 | 23, 44 |
 | Second burst | 1.2, 5.9 | 1.1, 12 |

@@ -38,7 +38,7 @@ The final version answered all 9,376 queries of the run with the restart, with a
 
 ## The second run
 
-At 640 sites and 68001c11, 114 of the burst's 2,000 queries timed out, against 1 before. The queues were empty 315 s after the restart. That build had the two fixes, but lacked the age bound, which was restored later.
+At 640 sites and 8e1fcd32, 114 of the burst's 2,000 queries timed out, against 1 before. The queues were empty 315 s after the restart. That build had the two fixes, but lacked the age bound, which was restored later.
 So the run cannot tell whether the fixes helped.
 
 Thread dumps and recordings of three hubs showed:
