@@ -22,6 +22,21 @@ The first two runs with swaps each found [a wrong answer](bugs/table_swapped_bac
 
 One rule became wider. A role's login may be refused in a fault while the log awaits a hub's confirmation, as it may without a majority. Both are a 57P03 that psql does not show.
 
+Each run had `--psql`, the C1 compiler, and 4 cores of a machine at a load average of 150 to 300. They used successive builds, all with the first swap's fix except `membership`.
+
+| Options of `run` | Faults | Transactions | Queries | Longest wait outside faults | Outcome |
+| --- | --- | --- | --- | --- | --- |
+| `--seed 3 --seconds 240 --faults membership` | 7 | 3,185 | 4,852 | 5.6 s | Passed |
+| `--seed 81 --seconds 280 --faults combined` | 5 | 3,059 | 5,382 | 27.8 s | **Failed**: 153 waits, and [a healthy lagging site](bugs/connecting_site_is_named_as_lagging.md) |
+| `--seed 5 --seconds 240 --faults retention` | 6 | 3,155 | 4,828 | 18.4 s | **Failed**: 88 waits, and [an end without 57P01](bugs/busy_session_ends_without_reason.md) |
+| `--seed 82 --seconds 135 --crash --offline-site 2`, from 4b4bc3cf | 1 | 1,629 | 2,168 | 14.0 s | Passed |
+| `--seed 62 --seconds 200 --faults power` | 5 | 2,258 | 3,901 | 10.1 s | Passed |
+| `--seed 7 --seconds 300` | 8 | 3,103 | 5,753 | 11.4 s | Passed |
+| `--seed 9 --seconds 140 --faults overlapping` | 5 | 1,908 | 2,908 | 3.4 s | Passed |
+
+The long waits lay in backlogs of up to 1,000 queries that spanned several faults, and the limit was left as it is.
+In the `retention` run, 51 answers named a healthy site 0 as lagging after all hubs had restarted, and overstated their age by up to 150 s. By the code, a starved hub's update timed out, and its only bound was a peer's confirmation of version 0. That is open.
+
 ## Restoring its strictness
 
 A review found that the newer features had weakened the check. A model that wrote no product code changed these rules.
