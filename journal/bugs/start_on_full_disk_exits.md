@@ -12,4 +12,4 @@
 
 **Cost:** On a full disk, a wrong configuration also waits, with its error in `/health`.
 
-**Test:** `NodeSupervisorTest.waitsForSpaceIfTheFirstStartFailsOnAFullDisk` fails without the fix.
+**Test:** `NodeSupervisorTest.waitsForSpaceIfTheFirstStartFailsOnAFullDisk` fails without the fix. A real site on a full file system answered 503, and became healthy once a file was deleted.
