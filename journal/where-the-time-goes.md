@@ -189,3 +189,21 @@ The first suspect was 4c0fb67d, which plans a fragment's held and other sites ap
 | The fourth burst: seconds, windows, summed planning in s | 21, 254, 1.7 | 4.6, 88, 3.8 |
 
 The planning time is wall time from a window's close, includes the resolution of its filters, and is summed over windows that overlap. It may thus rise because a faster hub lets a burst pass in fewer, larger windows. The cores were busier in the older commit's run, so this needs a quiet machine.
+
+## The cost of the fixes of limits
+
+35854ba2 and 1da4b194 ran alternately on one quiet machine of 32 cores. No query was missed, and the oracle agreed with the 76 to 80 answers that it compared in each run. The ranges overlap, so the fixes show no cost in the main job.
+
+```sh
+bin/carpool bench-shard --directory shard --stores 8 --gap 10 --seed 6 --templates varied --phases cold-burst,later-bursts --skip-peer --compare 20 --max-rows 30000000 --timeout 60
+```
+
+| Runs 1, 2, 3 | 35854ba2 | 1da4b194 |
+| --- | --- | --- |
+| Duration of the cold burst, s | 20.6, 17.2, 16.0 | 17.1, 17.2, 17.3 |
+| Of the third, s | 5.0, 2.9, 2.8 | 2.5, 2.7, 3.9 |
+| Of the fourth, s | 2.9, 2.6, 3.0 | 2.6, 3.0, 3.4 |
+| Between bursts, p99, s | 1.36, 1.25, 1.13 | 1.14, 1.42, 1.26 |
+| Site links, MB | 65, 62, 81 | 75, 73, 81 |
+
+The links' median is 15% higher, and they also [carried more at 640 sites](whole-chain.md#run-at-8e1fcd32). These runs end while columns are still being copied.

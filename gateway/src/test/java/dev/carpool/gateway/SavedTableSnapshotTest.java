@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A statement reads the saved relations at one version, and a commit validates what its transaction has relied on. */
 class SavedTableSnapshotTest {
@@ -89,6 +90,21 @@ class SavedTableSnapshotTest {
                 .containsExactly(Long.toString(cluster.scheduler.fallbackVersion));
         assertThat(queryRows(first, "SELECT count(*) FROM recent")).containsExactly("3");
         assertThat(getSqlState(first, "TABLE archive")).isEqualTo("40001");
+    }
+
+    @Test
+    @ExpectedToFail(value = "replaced_view_keeps_version_during_outage", withExceptions = AssertionError.class)
+    void replacedViewGivesNoOtherRowsAtTheVersionOfAnOutage() throws SQLException {
+        String viewSql = "CREATE OR REPLACE VIEW cheap AS SELECT id FROM items WHERE id < ";
+        String sql = "SELECT count(*), max(snapshot_version()) FROM cheap";
+        execute(second, viewSql + 5);
+        String before = queryRows(first, sql).getFirst();
+        String version = before.substring(before.indexOf('|'));
+        cluster.scheduler.fallbackVersion = Long.parseLong(version.substring(1));
+
+        execute(second, viewSql + 9);
+
+        assertThat(queryRows(first, sql)).allMatch(row -> row.equals(before) || !row.endsWith(version));
     }
 
     @Test
