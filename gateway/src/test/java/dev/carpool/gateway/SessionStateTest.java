@@ -14,6 +14,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.sql.Types;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
 
@@ -194,13 +194,33 @@ class SessionStateTest {
         assertSqlState("25006", () -> execute("CREATE TABLE read_only (id integer)"));
     }
 
-    @ExpectedToFail(value = "session_settings_differ_from_postgres", withExceptions = AssertionError.class)
     @Test
     void fetchUsesTheCurrentByteaOutput() throws SQLException {
-        execute("BEGIN; DECLARE bytes CURSOR FOR SELECT 'a'::bytea");
+        execute("BEGIN; DECLARE bytes CURSOR FOR SELECT 'a'::bytea FROM generate_series(1, 2)");
         execute("SET bytea_output = 'escape'");
-
         assertThat(queryRows(connection, "FETCH bytes")).containsExactly("a");
+
+        execute("DECLARE arrays CURSOR FOR SELECT ARRAY[decode('5c7800', 'hex'), NULL] FROM generate_series(1, 2)");
+        execute("SET TIME ZONE 'Asia/Tokyo'");
+        assertThat(queryRows(connection, "FETCH arrays")).containsExactly("{\"\\\\\\\\x\\\\000\",NULL}");
+
+        execute("SET bytea_output = 'hex'");
+        assertThat(queryRows(connection, "FETCH bytes")).containsExactly("\\x61");
+        assertThat(queryRows(connection, "FETCH arrays")).containsExactly("{\"\\\\x5c7800\",NULL}");
+    }
+
+    @Test
+    void cursorLastsForAMessageOfSeveralStatements() throws SQLException {
+        try (Connection simple = cluster.connect(0, "preferQueryMode=simple");
+                Statement statement = simple.createStatement()) {
+            statement.execute("DECLARE c CURSOR FOR SELECT 7; FETCH c");
+            assertThat(statement.getMoreResults()).isTrue();
+            assertThat(statement.getResultSet().next()).isTrue();
+            assertThat(statement.getResultSet().getInt(1)).isEqualTo(7);
+
+            assertSqlState("34000", () -> statement.execute("FETCH c"));
+            assertSqlState("25P01", () -> statement.execute("DECLARE c CURSOR FOR SELECT 7"));
+        }
     }
 
     @Test
@@ -234,6 +254,16 @@ class SessionStateTest {
     void columnMayBeNamedInformationSchema() throws SQLException {
         assertThat(queryRows(connection, "SELECT count(*) AS information_schema FROM items"))
                 .containsExactly("250");
+    }
+
+    @Test
+    void tableMayHaveTheAliasInformationSchema() throws SQLException {
+        execute("CREATE TEMP TABLE aliased AS SELECT 7 AS quantity, 8 AS schemata");
+
+        assertThat(queryRows(connection, "SELECT information_schema.quantity FROM aliased information_schema"))
+                .containsExactly("7");
+        assertThat(queryRows(connection, "SELECT count(*) > 0 FROM information_schema.schemata"))
+                .containsExactly("t");
     }
 
     @Test

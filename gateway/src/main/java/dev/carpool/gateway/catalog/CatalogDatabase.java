@@ -43,6 +43,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -145,16 +146,23 @@ public final class CatalogDatabase implements AutoCloseable {
                 hasSessionFunction |= SESSION_FUNCTION.matcher(name).matches();
             } else if (relationNames.contains(name) || columnNames.contains(name)) {
                 hasUserTable |= isAfterFrom && relationNames.contains(name);
-            } else if ((name.equals("information_schema")
-                            && index + 1 < tokens.size()
-                            && tokens.get(index + 1).is("."))
-                    || isCatalogRelation(tokens, index)) {
+            } else if (isInformationSchemaRelation(tokens, index, columnNames) || isCatalogRelation(tokens, index)) {
                 return true;
             }
             hasSessionFunction |= token.type() == Token.Type.WORD
                     && (SESSION_KEYWORDS.contains(name) || name.equals("regclass") || name.equals("regtype"));
         }
         return hasSessionFunction && !hasUserTable;
+    }
+
+    /** Before one of {@code columnNames}, information_schema is a table's alias if the query also has it without a dot. */
+    private static boolean isInformationSchemaRelation(List<Token> tokens, int index, Set<String> columnNames) {
+        IntPredicate isNamed = other -> tokens.get(other).text().equals("information_schema");
+        IntPredicate isQualifier =
+                other -> other + 2 < tokens.size() && tokens.get(other + 1).is(".");
+        return isNamed.and(isQualifier).test(index)
+                && !(columnNames.contains(tokens.get(index + 2).text())
+                        && IntStream.range(0, tokens.size()).anyMatch(isNamed.and(isQualifier.negate())));
     }
 
     /** Returns the local names of the tables of schema carpool that the tokens name. */

@@ -178,6 +178,15 @@ final class QueryProtocol {
     }
 
     private void executeStatements(List<StatementSource> sources) throws IOException {
+        session.setImplicitBlock(sources.size() > 1);
+        try {
+            sendResults(sources);
+        } finally {
+            session.setImplicitBlock(false);
+        }
+    }
+
+    private void sendResults(List<StatementSource> sources) throws IOException {
         for (Iterator<StatementSource> statements = sources.iterator(); statements.hasNext(); ) {
             StatementSource source = statements.next();
             SessionStatement statement = source.statement();

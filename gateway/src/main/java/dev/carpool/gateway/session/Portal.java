@@ -2,14 +2,9 @@ package dev.carpool.gateway.session;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
-import dev.carpool.core.catalog.SqlType;
 import dev.carpool.gateway.types.Argument;
 import dev.carpool.gateway.types.Field;
-import dev.carpool.gateway.types.ScalarType;
 import dev.carpool.gateway.types.WireType;
-import dev.carpool.sql.value.TimeZones;
-import dev.carpool.sql.value.Values;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
@@ -29,7 +24,7 @@ public final class Portal {
     private final BitSet binaryColumns;
     private @Nullable Result result;
     private @Nullable PreparedQuery prepared;
-    private @Nullable String resultTimeZone;
+    private @Nullable OutputFormat resultFormat;
     private boolean isHoldable;
     private boolean needsDescription;
     private boolean hasFailed;
@@ -51,10 +46,10 @@ public final class Portal {
         this.binaryColumns = binaryColumns;
     }
 
-    static Portal ofCursor(SessionStatement.Declare declaration, Result result, String timeZone) {
+    static Portal ofCursor(SessionStatement.Declare declaration, Result result, OutputFormat format) {
         Portal cursor = new Portal(declaration.query(), List.of(), result.fields(), new BitSet());
         cursor.result = result;
-        cursor.resultTimeZone = timeZone;
+        cursor.resultFormat = format;
         cursor.isHoldable = declaration.isHoldable();
         return cursor;
     }
@@ -99,7 +94,7 @@ public final class Portal {
         }
         session.addRunningPortal(this);
         if (result != null) {
-            return new Result(result.fields(), convertRows(result, session.getTimeZone()), result.tag(), List.of());
+            return new Result(result.fields(), convertRows(result, session.getOutputFormat()), result.tag(), List.of());
         }
         Result executed = session.executePrepared(Objects.requireNonNull(prepared), arguments);
         // The SQL is compiled again for each execution, with the current tables and views.
@@ -107,16 +102,15 @@ public final class Portal {
             throw new ResultTypeChangedException();
         }
         result = executed;
-        resultTimeZone = session.getTimeZone();
+        resultFormat = session.getOutputFormat();
         return executed;
     }
 
-    /** As in PostgreSQL, a timestamptz is shown in the zone of the statement that fetches it. */
-    private Iterator<List<@Nullable String>> convertRows(Result remaining, String timeZone) {
-        if (timeZone.equals(resultTimeZone) || fields == null) {
+    /** As in PostgreSQL, a value has the format of the statement that fetches it. */
+    private Iterator<List<@Nullable String>> convertRows(Result remaining, OutputFormat format) {
+        if (format.equals(resultFormat) || fields == null) {
             return remaining.rows();
         }
-        ZoneId zone = TimeZones.parseSessionZone(timeZone);
         List<WireType> types = fields.stream().map(Field::type).toList();
         return new Iterator<>() {
             @Override
@@ -129,9 +123,8 @@ public final class Portal {
                 List<@Nullable String> row = new ArrayList<>(remaining.rows().next());
                 for (int index = 0; index < row.size(); index++) {
                     String text = row.get(index);
-                    if (text != null && types.get(index).scalar() == ScalarType.TIMESTAMPTZ) {
-                        SqlType type = types.get(index).toSqlType();
-                        row.set(index, Values.formatOutput(Values.parseInput(text, type, zone), type, zone));
+                    if (text != null) {
+                        row.set(index, format.convertValue(text, types.get(index)));
                     }
                 }
                 return row;

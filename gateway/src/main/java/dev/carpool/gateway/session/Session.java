@@ -72,6 +72,7 @@ public final class Session implements AutoCloseable {
     private final RelativeLiterals relativeLiterals;
     private final TableCommands tableCommands;
     private volatile SessionActivity activity;
+    private boolean isImplicitBlock;
 
     /** The transaction status that ReadyForQuery reports. */
     public enum TransactionStatus {
@@ -189,6 +190,11 @@ public final class Session implements AutoCloseable {
     /** Forgets a cancel request that arrived while the session was idle. */
     public void clearCancelRequest() {
         clusterQueries.setCancelRequested(false);
+    }
+
+    /** As in PostgreSQL, the statements of a message that has several are a transaction block for DECLARE. */
+    public void setImplicitBlock(boolean hasSeveralStatements) {
+        isImplicitBlock = hasSeveralStatements;
     }
 
     /** Ends the implicit transaction, unless a transaction block is open. */
@@ -360,7 +366,11 @@ public final class Session implements AutoCloseable {
         assignSettings(modes, true);
     }
 
-    String getTimeZone() {
+    OutputFormat getOutputFormat() {
+        return OutputFormat.of(settings);
+    }
+
+    private String getTimeZone() {
         return settings.getValue("timezone");
     }
 
@@ -498,11 +508,11 @@ public final class Session implements AutoCloseable {
     }
 
     private Result declareCursor(Declare declare, List<Argument> arguments) {
-        if (!declare.isHoldable()) {
+        if (!declare.isHoldable() && !isImplicitBlock) {
             transaction.checkInBlock("DECLARE CURSOR");
         }
         Result result = executeQuery(declare.query(), arguments);
-        portals.add(declare.name(), Portal.ofCursor(declare, result, getTimeZone()));
+        portals.add(declare.name(), Portal.ofCursor(declare, result, getOutputFormat()));
         return new Result(null, Collections.emptyIterator(), _ -> "DECLARE CURSOR", result.notices());
     }
 

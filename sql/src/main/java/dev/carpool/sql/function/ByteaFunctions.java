@@ -21,7 +21,7 @@ import java.util.List;
 import java.util.Locale;
 
 /** The functions of bytea. */
-final class ByteaFunctions {
+public final class ByteaFunctions {
     private static final int BASE64_LINE_LENGTH = 76;
 
     private ByteaFunctions() {}
@@ -65,15 +65,9 @@ final class ByteaFunctions {
             }
             return Byte.toUnsignedLong(bytes[call.getInt(1)]);
         });
-        registry.define("$escape(bytea) text", call -> escapeBytes(getBytes(call, 0), true))
+        registry.define("$escape(bytea) text", call -> escapeValue(call.getText(0)))
                 .neverFails();
-        registry.define(
-                        "$escape(bytea[]) text[]",
-                        call -> call.getArray(0).stream()
-                                .map(element -> element == null
-                                        ? null
-                                        : escapeBytes(ByteaText.parseBytes(element.toString()), true))
-                                .toList())
+        registry.define("$escape(bytea[]) text[]", call -> escapeValue(call.getArray(0)))
                 .neverFails();
         registry.define("encode(bytea, text) text", call -> encodeBytes(getBytes(call, 0), call.getText(1)));
         registry.define(
@@ -102,6 +96,15 @@ final class ByteaFunctions {
         return BindingSession.escapesBytea() && (type.isArray() ? type.toElementType() : type).equals(SqlType.BYTEA)
                 ? ExpressionFactory.call("$escape", value)
                 : value;
+    }
+
+    /** Returns a bytea value, or a list of them, in the escape format. */
+    public static Object escapeValue(Object value) {
+        return value instanceof List<?> elements
+                ? elements.stream()
+                        .map(element -> element == null ? null : escapeValue(element))
+                        .toList()
+                : escapeBytes(ByteaText.parseBytes(value.toString()), true);
     }
 
     static byte[] computeDigest(String algorithm, byte[] bytes) {
