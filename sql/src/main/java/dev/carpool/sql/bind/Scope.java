@@ -5,6 +5,7 @@ import static dev.carpool.core.ErrorCode.SYNTAX_ERROR;
 import static dev.carpool.core.ErrorCode.UNDEFINED_COLUMN;
 import static dev.carpool.core.ErrorCode.UNDEFINED_TABLE;
 import static dev.carpool.sql.value.SqlErrors.fail;
+import static dev.carpool.sql.value.SqlErrors.unsupported;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.Lists;
@@ -173,6 +174,11 @@ final class Scope {
         List<Integer> indexes = Lists.filter(
                 findFields(qualifier), index -> !fields.get(index).name().equals(TableScan.POSITION_NAME));
         if (indexes.isEmpty()) {
+            if (!qualifier.isEmpty() && parent != null) {
+                // Throws if no outer query has the table either.
+                parent.expandStar(qualifier);
+                throw unsupported("an outer query's whole row in a subquery");
+            }
             throw qualifier.isEmpty()
                     ? fail(SYNTAX_ERROR, "SELECT * with no tables specified is not valid")
                     : createMissingTableError(qualifier);

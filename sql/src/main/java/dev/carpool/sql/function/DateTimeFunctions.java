@@ -309,6 +309,7 @@ final class DateTimeFunctions {
         registry.define(
                 "make_timestamptz" + fields + ") timestamptz",
                 call -> DateTimes.toUtc(makeDate(call).atTime(makeTime(call, 3)), call.zone()));
+        registry.defineUnsupported("make_timestamptz" + fields + ", text) timestamptz");
         registry.define(
                 "make_interval(int4, int4, int4, int4, int4, int4, float8) interval",
                 call -> Interval.of(

@@ -48,7 +48,11 @@ final class FromParser {
         }
         FromItem right = tokens.parseNested(this::parseItem);
         if (tokens.accept("using")) {
-            return new FromItem.Join(type, left, right, false, tokens.parseParenthesizedList(tokens::expectName), null);
+            List<String> columnNames = tokens.parseParenthesizedList(tokens::expectName);
+            if (tokens.peek().is("as")) {
+                throw unsupported("an alias of a USING list");
+            }
+            return new FromItem.Join(type, left, right, false, columnNames, null);
         }
         tokens.expect("on");
         return new FromItem.Join(type, left, right, false, List.of(), expressions.parseExpression());
@@ -68,6 +72,9 @@ final class FromParser {
             FromItem join = tokens.parseNested(() -> tokens.parseParenthesized(this::parseItem));
             FromItem.Alias alias = parseAlias();
             return alias == null ? join : new FromItem.AliasedJoin(join, alias);
+        }
+        if (tokens.accept("rows", "from")) {
+            throw unsupported("ROWS FROM");
         }
         tokens.skip("only");
         List<String> nameParts = parseQualifiedName();

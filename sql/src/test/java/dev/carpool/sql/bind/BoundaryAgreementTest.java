@@ -444,6 +444,14 @@ final class BoundaryAgreementTest {
     }
 
     @Test
+    void refusesClausesThatOnlyPostgresHas() {
+        assertUnsupported("SELECT * FROM ROWS FROM (generate_series(1, 2), generate_series(1, 3))");
+        assertUnsupported("SELECT j.id FROM samples a JOIN samples b USING (id) AS j");
+        assertUnsupported("SELECT (SELECT to_json(s.*)) FROM (SELECT id FROM samples) s");
+        assertUnsupported("SELECT make_timestamptz(2026, 3, 8, 1, 2, 3, 'UTC')");
+    }
+
+    @Test
     void booleanAggregateConvertsAnUntypedArgument() {
         assertAgreement("SELECT {{bool_or;bool_and;every}}({{NULL;'t';'x'}}) {{;OVER ()}} FROM samples", "UTC");
     }
@@ -522,7 +530,7 @@ final class BoundaryAgreementTest {
     @Test
     void answersOrRefusesRareForms() {
         for (String sql : TestingEngines.expandAlternatives(
-                "SELECT {{date '01-JAN-26';interval 'P0001-02-03';(SELECT to_json(s.*))}} FROM samples s")) {
+                "SELECT {{date '01-JAN-26';interval 'P0001-02-03'}} FROM samples s")) {
             Outcome outcome = engines.runInDuckDb(sql, new QueryContext(0, "UTC", List.of()));
 
             assertThat(outcome)
