@@ -130,3 +130,13 @@ The same commit took branches out of the segment writer, which was not timed by 
 Both steps at once take 1.2 to 1.3 us of CPU a row to read and encode, and 1.5 to 1.6 us to decode and write as segments. The first
 measurement of a table's costs takes 2.3 s. These are three runs in a new JVM with a site's options, compilation included, on a
 32-core AMD EPYC at a load of 55 to 90.
+
+## The models
+
+| Model | Predicts | Example |
+| --- | --- | --- |
+| Histogram | The count of each known value, from its recent rates | Products of a day |
+| Distribution | Independent draws, by a key's history | Quantity by product |
+| Repeat | A key's last value, or a frequent one | Promotion by product, customer by receipt |
+| Delta | The difference from the last value | Time by receipt, stock level by product |
+| Ratio | A base times a key's ratio, less another column | Net amount from quantity and discount |

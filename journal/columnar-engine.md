@@ -67,3 +67,10 @@ repetition cost 10 to 15 ms a query at a load average over 200, so with few site
 - The hash table of sparse groups costs two cache misses a row.
 - The standby decodes the site's chunks once more, when it is idle or first reads them. A failover in a cold burst pays
   for that decoding.
+
+## Quotients and clusters
+
+The compiler replaces a rounded quotient, and a sum, minimum or maximum of one, by integers that `QuotientPart` defines. The operands stay keys only
+for a division by zero, a large divisor, or a quotient outside about 0.0001 to 10,000.
+
+The first filter is evaluated once for each run of rows if it reads only columns that are stored once for each cluster. If all keys and filters do, so is the grouping.

@@ -73,3 +73,12 @@ The guess was that the last part of a copy is speculative, since a small table's
 So by minute 22, every remaining step would repay itself within about six hours at the rate so far. Leaving such steps out would only move their bytes into later hours, and add misses.
 
 The selection waited for the limit of 2N until the end, with about 5 MB unspent at times, since a batch is a tenth of the earlier copies. **The bound of 2N keeps the reads that need a site above 1% after minute 15**, and the first half hour's bytes and those reads move in opposite directions. Neither was changed.
+
+## The limits
+
+Coding a column takes far more CPU time than scanning it, at both ends. A hub is *saturated* while four of five heartbeats find no idle worker.
+
+| Transfer | Limit |
+| --- | --- |
+| In the background | None starts or is decoded during the first minute of a burst or of a saturation. After that a saturated hub gives them one worker, and any other half of its cores. A site's run in turn, and have about 2 MiB each. |
+| In place of a smaller aggregate | None starts at a saturated hub. Queries wait for at most 2 million rows of a site, and a million for each of the hub's workers. |

@@ -48,3 +48,15 @@ So it starts at 10,000 cells. It holds at most 64 MiB of decoded rows, or 1/64 o
 | `count(DISTINCT site_id * 1e11 + receipt_id)` | 287,000 | Nothing proves that the sum differs for any two receipts. |
 | A window within a receipt | One for each row | It could run at the sites only if ties had a fixed order. |
 | Deciles or medians of customers' totals, and distinct counts under `ROLLUP` | 70,000 | One hub gets every customer. |
+
+## The rewrites
+
+Some spellings would make detail rows the keys of a fragment, so they are rewritten:
+
+| Spelling | Becomes |
+| --- | --- |
+| `count(DISTINCT site_id \|\| '-' \|\| receipt_id)` | A count of the pairs, which each site finishes |
+| A key that concatenates attributes | Those attributes, which the residual joins |
+| `sum(CASE WHEN c THEN x END)`, where `c` reads another input of a join | A sum of `x`, to which the residual applies `c` |
+| `a / b < 1.5` on operands of few digits | A comparison with a product. Only the rows with `b = 0` reach the residual's division. |
+| `IN` or `EXISTS` on the site column alone | Two fragments by site, instead of a derived source |

@@ -52,3 +52,8 @@ A bulk copy of the vectors' entries stayed, since it is no more code.
 
 That thread still takes 20 s, two thirds of it in DuckDB. One statement for each part of the input would spread it over all workers, but the hub would have to be told that the residual treats each row alone.
 An extract without the date column or the primary key is still grouped in DuckDB, and was not measured.
+
+## Memory and the limit
+
+One file of each format had exactly the rows of the source files. The peak resident memory was 1.4 GiB at the hub and 0.6 GiB at the coordinator.
+The hub takes 45 CPU-s and the coordinator 18, so three cores allow 2.5 million rows a second. One thread of the hub [takes 20 s](extracts.md#bytes-instead-of-strings). An export of 117 rows takes 10 to 25 ms.

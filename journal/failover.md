@@ -102,3 +102,10 @@ raise the next version, which bounds that to about 30 s for a connected site. Th
   (188 of 85,125) show only that their aggregate was not fetched again. In the 30 s after its return, the store's link
   carried 143 kB in all, new covers included.
 - **The hub scenario's burst** is 2,000 queries instead of 1,000, since a burst once drained before any hub held 300.
+
+## Lost hubs, zones and stores
+
+No query failed because of a lost hub or zone, every result stayed readable, and no column crossed a link again. The sites' transfers grew by at most 5 kB, and all their bytes by up to 70 kB.
+A standby that took over scanned 1.18 times the rows of a normal burst. A silent hub stalled the burst for over 3 s until its detection, and the rest then took 1 s.
+The recurring queries refresh every 10 s. A rarer one on aggregates waits 5 s for a store that has just become silent. Builds shared the cores during the run on aggregates and raised its normal p99,
+and one of its 60 panels was up to **246 s** old, against 180. At a load average of up to 250, a run on columns had a p99 of 8.3 s with `exclude`.

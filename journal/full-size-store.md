@@ -83,3 +83,31 @@ A page fault reads the device's read-ahead window, here 8 MiB, which is most of 
 - **The hub is the limit of a later burst here.** It took 62 CPU-s of that run and the store 52, and it had well under two cores. A quarter of its time was C2, in a new process.
 - **The warm-up ends 22 s after the restart**, and takes 22 of the start's 30 CPU-s. So two cores cannot finish it in 10 s. It pauses for queries.
 - The store of 2 billion rows was again not measured: it needs 65 GB, and 15 were free.
+
+## The runs beside their limits
+
+Two later runs, with the change of 1577d5fa, replay that trace's first 60 or 170 s and then its second burst, from an empty page cache. Their hub shared its cores with the coordinator and the client.
+
+| Measure | The hour, at 0f207382 | The two short runs | Target | Limit |
+| --- | --- | --- | --- | --- |
+| Failed or refused | 0 of 11,740, and none stale | 0 of 4,367 | 0 | |
+| First burst of 960 on an empty hub, p99 | 15.2 s | 19.1 s, 12.9 s | 20 s | New JVMs; in the slower run also the coordinator's. The store's 810 million rows take 0.6 s at 1.5 ns each. |
+| Later bursts, p99 | **4.5 s** | **5.1 s, 5.4 s** | 3 s | In the hour, 8 CPU-s at the hub and 4 at the store: 2 to 4 s on two cores |
+| Between bursts, p99: with those that arrive during the first burst; afterwards | **8.2 s**; 0.77 s | **14.6 s, 3.5 s**; 1.0 s in the longer run | 2 s | That burst's backlog |
+| Restart: healthy; first answer over all years | 5.4 s; **18 s** | 4.3 s, 5.2 s; 6.4 s, 6.8 s | 10 s | The warm-up ends after **22 s**. |
+| Memory at the store: its own; read from files | | 1.3 and 1.2 GiB; 1.3 and 2.2 GiB | 4 GiB | No limit was enforced. |
+| Commits after the first quarter hour: median, p99, longest | 6, 61, 392 ms | | | |
+| Import; then building the segments | 6 min; about 20 min | 9 min; 19 min | | |
+| Disk: store, segments, hub | 15.7, 19.3, 0.44 GB | | | |
+| CPU time: store, hub | 440 s, 530 s | | | |
+
+The oracle agreed with the 615 answers that it checked of the hour, and with 288 of five short runs. It held up to 125 million rows, so none of them spans a year.
+[The journal](full-size-store.md) has the details, and [sizing](../docs/resources.md#sizing-for-640-stores) an extrapolation.
+A store of 2 billion rows in two years is **not measured**; before sites had segments, 153 of its 387 queries timed out.
+
+In a cold burst of 2,000 at 5 typical stores, a warehouse and the head office, the sites took 71 CPU-s together: about **12** for a store, against a target of 5. All nodes shared four cores, and the oracle agreed with 322 answers.
+The 910 million rows take 1.4 s at 1.5 ns each; [the rest](cold-burst.md#fewer-scans) is the fixed cost of 4,600 scans, encoding, and new JVMs.
+
+```sh
+bin/carpool bench-shard --directory shard --stores 5 --warehouses 1 --hub-cores 1 --templates all --phases cold-burst --skip-peer --compare 250
+```

@@ -77,3 +77,14 @@ The CPU time is that of all coordinators.
 
 A sign-in waits about 2 ms longer, and takes twice the CPU time, since each coordinator writes its event. A read barrier adds about 2 ms here. It is two round trips at a follower, and an fsync is the disk's,
 so both are longer between zones and on slower disks. A plain query pays neither. Nothing was changed.
+
+## The figures of `bench-leader`
+
+With `--duration 20`, and all processes on 4 cores of a busy machine:
+
+| Phase (simulated) | Leader | Median wait |
+| --- | --- | --- |
+| Idle | 0.3 cores | |
+| 250,000 queries an hour | 1.1 cores | 0.04 s |
+| A burst of 10,000; the same again; other texts | 55, 8.5 and 21 CPU-s | 25 s; 3.1 s; 7.2 s |
+| First query after the leader is killed | | 1.6 s |

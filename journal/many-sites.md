@@ -26,3 +26,13 @@ Planning times are wall times at a load average of 200 to 500. At 950 sites the 
 
 The burst's bytes for each site are not flat. A burst of 2,000, at commit 1ffa44f, showed the same: 140 kB and 30 s at 64 sites, and 274 kB and 304 s at 256.
 The machine is saturated, so a longer burst spans more versions and commits, queries run again after 45 s, and hubs are excluded as slow. Which of these costs the bytes is not isolated.
+
+## 640 small sites on one machine
+
+On 32 cores, 640 sites with 8.4 million rows started in 120 s and used up to 112 GiB, at 2355c3f2. A cold burst of 200 had a p99 of 169 s, and 133 of its answers were marked stale.
+The next 197 queries of `mixed` were all fresh, with a median of 0.16 s and a p99 of 4.5 s. No query failed, and the oracle agreed with the 71 answers that it compared.
+
+```sh
+bin/carpool train
+python3 bench/overload/many_sites.py --directory cluster --data data --sites 640 --burst-size 200 --duration 60 --without-bursts --sample 0.1
+```

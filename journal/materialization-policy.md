@@ -196,3 +196,19 @@ speed, each run alone on 8 cores, with 3 stores (37.5 million rows); MB in both 
 Caution wins the first hour where demand is light, and loses for good on the main workload, where it also keeps the sites
 in the queries twice as long. Over four hours the hotels converge at 32.2 MB with K = 0. The change was five lines in
 `fundPredictedParts`, and was not committed.
+
+## The rules and their thresholds
+
+Demand is *broad* once a site has had 128 misses and 256 shared reads, and a fifth of all reads were shared. A miss also costs a wait and a scan, whose *penalty* is 32 KiB.
+Misses have a half-life of `retention.miss_half_life_s`. They must span 3 versions, so one burst predicts nothing. A table is *large* above 128 MiB at the mean site.
+
+| Rule | Due | Limit on A + M |
+| --- | --- | --- |
+| Break-even | All steps, once A reaches 80% of C | 2N |
+| Prediction | A step, once the bytes of its recent misses reach a third of its size | 2N with broad demand, otherwise 1.03N |
+| Small table | All steps, once demand is broad and the recent misses with their penalties cost more than those | 2N |
+| Large table | As for a prediction, with the penalties and broad demand | N/10 |
+
+A query waits for columns in place of its aggregate if they cost less, or if the aggregate is a large part of columns that are nearly due.
+With broad demand, half of their size is enough if they have at most a million rows.
+Sites with over 8 times the median's rows are pooled apart, and a site with under an eighth of the most missed one's cost is left out.

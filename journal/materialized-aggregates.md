@@ -200,3 +200,17 @@ The summaries and shared views are gone. `hub.aggregate` remains, although its r
 
 The arithmetic is shared: `hub.aggregate` calls the engine to aggregate signed changes and to merge rows, and a site computes its differences with the engine's `ChangedKeys`.
 The only leftover was the interface `hub.aggregate.MaterializedAggregate`, which was meant to unite the two and had one implementation. Its last commit is the parent of bdb1c869.
+
+## The rules of selection
+
+| A read | Weight |
+| --- | --- |
+| Whose fragment was also read at least 9 versions earlier | 2; otherwise 0.5 |
+| In a burst | Times 3 |
+| That is the first with one of its values or measures | Times 0.01 |
+
+1. For an expensive shape, it considers the shape itself and its raw keys, with and without the site, for each period. A sample of full dates estimates their sizes.
+2. It adds other shapes while the savings grow faster than the cost of building and maintaining, and then the common sums and keys that are cheap to evaluate. Those may add 40% of rows, or reach 0.3% of the table's.
+3. It builds the periods in which the savings, times `hub.aggregate_repeat_count`, exceed that cost. Between bursts, the scan counts an eighth, bytes count too, and half as many savings again are expected over all dates. A small aggregate thus gets them all. No read pays for two aggregates. A build stops at 30% of the table's rows.
+
+Builds use half of the workers. They stop when a burst arrives, and resume 4 s after its last task, or after a minute of sustained load. A burst of over 5 s gets those whose savings exceed their full cost 12 times. Only while about 2 s of reads are queued do builds run ahead of them, and then only those reads count, at 30% of their rows.

@@ -1,8 +1,8 @@
-# What the correctness fixes cost: 0ee5987 and b5f73f31
+# Releases against each other
 
 ## Problem
 
-The fixes after 0ee5987 disable 22 of DuckDB's 33 optimizer passes, decorrelate subqueries in the compiler, and check every
+This compares 0ee5987 with b5f73f31, and the last sections later releases. The fixes after 0ee5987 disable 22 of DuckDB's 33 optimizer passes, decorrelate subqueries in the compiler, and check every
 imported value. Their first measurements ran on a busy machine, where the noise exceeded any difference.
 
 ## Method
@@ -67,3 +67,33 @@ In the first run of b5f73f31, the virtual CPUs waited 130 s for the host, agains
 | [The allowlist of optimizer passes](duckdb-optimizer-passes.md), a cold burst | Not measurable: 314, 335 and 411 CPU-seconds, against 331 and 452 with all passes | Load average 82 to 222 |
 | The same, single statements over 20 million rows | Plain roll-ups are unchanged. A roll-up with a lookup takes 314 ms instead of 227, a top 10 takes 148 instead of 78, and 2,000 literals in `IN` take 114 instead of 23. | Ten of the 11 passes; load average 11 |
 | [Decorrelation in the compiler](decorrelation.md) | Four correlated queries took 31% to 53% longer. | One run of each version, which differ in other changes too |
+
+## 77df4f52 against 0349a2c0, and 7fbbda2 against 637f7933
+
+Each pair ran alternately, three times, on the same machine with one hub that starts empty. The first ran `bench-shard --short --gap 20 --phases cold-burst,later-bursts --skip-peer --compare 100`.
+Every query was answered fresh, and the oracle agreed with each sampled answer: about 180 of a run in the first table, and 58 in the second.
+
+| 8 typical stores, a hub of 8 cores, standard templates | 77df4f52 | 0349a2c0 | Target at 32 stores |
+| --- | --- | --- | --- |
+| Cold burst of 2,000: median, s | 11 to 14 | 7.7 to 9.4 | |
+| Its p99, s | 41 to 49 | 11 to 14 | 20 |
+| Third and fourth bursts: median, s | 2.7 to 3.2 | 0.47 to 0.49 | 0.5 |
+| Their p99, s | 19 to 23 | 1.2 to 1.4 | 2 |
+| Time during which some window of a burst is planned, s | 1.1 to 1.6 | **0.9 to 1.2** | 0.2 |
+| Planning its slowest window, s | 0.50 to 0.63 | 0.20 to 0.32 | |
+| Between bursts: median, s | 0.11 | 0.028 to 0.035 | 0.05 |
+| Their p99, s | 4.2 to 5.1 | **0.55 to 0.62** | 0.5 |
+| Snapshot age, p99, s | 33 to 39 | 11 to 12 | 15 |
+| Site links, MB | 62 to 69 | 73 to 78 | |
+| Hub disk, MB | 114 to 146 | 301 to 396 | |
+| Hub memory, GB | 4.1 to 4.8 | 6.6 to 7.0 | |
+
+Links and disk carry more because columns are copied sooner.
+
+The first working version, 7fbbda2, served 6 typical stores and a warehouse from `cluster up --hubs 1`. Each run is `replay --workload cold-burst --templates extended`, with `--seed 9001` and then 9002.
+
+| 2,000 queries | 7fbbda2 | 637f7933 |
+| --- | --- | --- |
+| Cold: median; p99, s | 21 to 23; 29 to 31 | 8.0 to 9.0; 12 to 25 |
+| Other queries right afterwards: median; p99, s | 7.3 to 12; 27 to 34 | 1.7 to 2.2; 4.0 to 5.2 |
+| Site links for both, MB | 45 to 48 | 18 to 28 |

@@ -74,3 +74,17 @@ On a saturated shard of 3 stores their median wait was 1.4 to 1.7 times that of 
 - Stock without sales reads the period's rows, at 8 ns each, although a materialized aggregate by product would do.
 - A limit that is ordered by a product's name compares text for each row, at about 100 ns.
 - In a JVM's first burst, decoding runs in the interpreter for seconds: `PackedColumn.narrow` was 34% of it, against 3% once compiled.
+
+## What each operator holds and skips
+
+| Operator | Holds | Reads less by |
+| --- | --- | --- |
+| A filter of a table | Nothing | Its dates, and the [selective reads](../docs/internals/columnar-engine.md#selective-reads) |
+| A join | The input that is estimated to be smaller | Restricting the other input to its keys, unless that one keeps its unmatched rows |
+| A grouping | Its groups | Passing such a restriction on to its input |
+| A limit | Twice its rows | Skipping the blocks whose bounds exclude its last row |
+
+A join or grouping by the receipt or the date runs on each set of blocks whose ranges of that key overlap. One that holds too many rows runs again on ranges of
+its key. A lookup in a site table is a join with the rows, once they are grouped by its key.
+
+If DuckDB must run a subquery, it reads only the receipts that have a required row, or else the rows that pass the filter of one of its scans, up to 2.5 million.

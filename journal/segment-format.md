@@ -52,3 +52,14 @@ rows in a block of 150,000, and a page of version 1 can only be decoded whole.
 The cost is 47% more disk and standby traffic for columns. Site links have their own codec, and are unaffected. A supplier's
 rows are too many for the index to gain, so a scan decodes the product, and then only the accepted rows of the other columns.
 ee364944 is the last commit that writes version 1.
+
+## Selective reads
+
+| A filter on | Reads |
+| --- | --- |
+| A range, such as of timestamps | The blocks whose least and greatest values overlap it |
+| Values of the cluster column | Their rows, by binary search |
+| A few values of a column that is stored once for each cluster, such as a customer | One value for each cluster, and then the rows of the matches |
+| A few values of the identifier | The zones of 1,024 rows that the block's inverted index lists for them |
+| A few codes of a cached column, such as a category's products | Their rows, from an index on the heap. It is built once it would have saved its cost, and takes about 3 bytes a row. |
+| Anything else that few rows pass | The filter's columns, and then only those rows of the columns that are not cached |

@@ -38,3 +38,10 @@ A join on another kind of key still uses lists or ranges, and can lose in this w
 
 Both rounds evaluate the other input, so it must be repeatable. A `LIMIT` with ties could give the key query other rows
 than the query, and the first version also took the working table of a recursive query as an input, which a test caught.
+
+## Dates and held columns
+
+A join on a key such as a shipment is reduced to dates where that is selective, so that its fragment reads the same retained aggregates as other queries.
+
+On columns that the hubs hold, a semi-join must halve a merge of at least 8 MiB. Its keys then apply only if they fit a list, and otherwise the next reduction is tried.
+After three such failures, key queries of that kind and size no longer run.

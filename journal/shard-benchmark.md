@@ -130,3 +130,30 @@ The engine alone takes 12.7 CPU-s for the new burst and 9.2 for its repetition; 
 - A class of 12 or 23 queries takes about a second, in which the hub's maintenance is counted too. Its ratio is noisy.
 - Work that a hub does before or after a burst is in the period's CPU time, and not in the burst's.
 - Analysts' sessions and viewers start with the trace, so the first gap has fewer queries: 331 in 120 s, against about 525 later.
+
+## Each class, and a period
+
+In the run of [one shard](../docs/performance.md#one-shard), DuckDB took 664 CPU-seconds for the burst of another seed. The rows of the classes come from 8 stores and a hub of 3 cores on a busy machine, at 97f27fce.
+[The journal](shard-benchmark.md#cpu-time-at-8-stores) has those runs, and that of the period.
+
+```sh
+bin/carpool bench-shard --directory shard --stores 8 --gap 25 --phases cold-burst,later-bursts,new-burst,classes --set retention.materialization=always
+bin/carpool bench-shard --directory shard --stores 8 --gap 100 --period 300 --phases cold-burst,later-bursts,new-burst,period
+```
+
+| DuckDB's CPU time divided by that of | New burst | Its repetition | Target |
+| --- | --- | --- | --- |
+| The shard's hub | 32 | **30** | 15, 50 |
+| All its nodes, 5 minutes after the start | 22 | 25 | 8, 20 |
+| At 8 stores, a hub's roll-ups | 19 | 32 | 1 |
+| Its distinct counts | 3.8 | 6.8 | 1 |
+| Its 24 percentiles | **0.78** | 2.4 | 1 |
+| Its 12 cross-site joins, which take DuckDB 0.1 s | **0.06** | **0.36** | 1 |
+
+The hub's time includes its background work, which was most of it for the new percentiles and joins. The roofline of the shard's 21 s for a new burst is about 3.5 s:
+3.4 billion rows at 0.8 ns, and 0.4 ms for each query.
+
+290 cross-site joins of all kinds, on three hubs with 12 stores, took **1.8 times** DuckDB's CPU time at 7ebbad4d, with equal answers. [The journal](exchange-cost.md#joins) has the method.
+
+At 8 stores, a 15-minute period, extrapolated from 5 minutes, took all nodes 458 CPU-seconds against 1,109 at 77df4f52. That is **2.4 times** less, against a target of 4.
+A hub of 2 cores with a 4.8 GiB heap served these stores in 7.7 GB of memory. Its warm bursts had a p99 of 3.2 to 6.4 s.

@@ -165,3 +165,8 @@ the hub: a partition had one update in flight, and when that ended, the readers 
 next. With a round trip longer than the snapshot interval, most lost every time. Maintenance also kept only 32 revisions,
 so it could drop one that a read needed while it waited for another site. This was found by reading. The fix let
 versions update a partition at once, with overlapping diffs. That store and its test have since been replaced by the [hub store](hub-store.md).
+
+## Batches and deadlines
+
+A *batch* has the scans of one base aggregate or table at one version. It divides its dates into slices that fit the evaluator's cache, and runs all scans on one slice before the next.
+A deadline is the arrival of the version's first task plus a delay of under 30 s, which grows with the cost for each query, so all sites work in the same order. Queries of few sites, and those outside bursts, count up to 16 times each. Heavy scans leave one thread to the light ones.

@@ -105,3 +105,8 @@ The machines differ between runs, so a difference below a factor of 2 shows noth
 - The memory reservations show no cost in the bursts' waits.
 - **The links carried a fifth more.** The cause was not examined. This build lacks the fix of `standby_undoes_bulk_change`.
 - The store's pause began about 25 s late. The paused coordinator was the last one seen as the leader, which was not confirmed. No profiler ran before the restart.
+
+## Fifth question
+
+Do the changes to the hubs' maintenance end the [stall after a restart](bugs/hub_stalls_after_restart.md), and are the links back at their earlier bytes? The stall needs gigabytes of aggregates over
+640 stores, 40 minutes of changed reference keys, and cold disks. One machine has shown only its parts. So the fourth run is repeated, with the same layout, data, trace and faults.

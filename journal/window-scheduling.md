@@ -73,3 +73,9 @@ The first guess was that one retry at the new version caused this. Removing that
 | The older version may be below `min_version` | 8 |
 
 The hubs in it are a model. It missed the paused site above, because its hubs all noticed a lost site at once.
+
+## When a window closes
+
+Every query first enters a *warm window*, which closes at once and places the queries whose data the hubs hold. Up to 128 are planned on the event loop itself. The others move to a *cold window*, whose
+planner has its own thread and searches for shared transfers. A cold window closes at a pause in arrivals of 1 ms for each unfinished query of its users, from `window.min_gap_ms` to 150 ms, or after `window.max_ms`.
+The latter triples for a user with 200 queries that already await transfers. Both shrink to a tenth while few queries need transfers, and grow for a burst while the leader is short of CPU time.

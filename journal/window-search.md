@@ -83,3 +83,9 @@ These are `simulate`'s estimates for that burst with all templates, as three win
 Bytes first fall, because the wider transfers of one window serve the next. Encoding costs a site about 1.2 µs a byte, so a higher price would gain little CPU time.
 The price rises from 100 to 300 fragments that are unserved or in flight, so smaller windows still minimize bytes. Its limit by the mean size keeps a burst of tiny results within twice its estimated push-down.
 The roofline is one window: with unequal stores, it had 14,000 transfers without the price, and 7,400 at 3,000 bytes for 11% more bytes. [The cold burst](cold-burst.md#fewer-scans) has the measured runs, in which bytes did rise.
+
+## The cost model
+
+Sites report row counts, each column's distinct count and entropy, and the distinct count of each pair of
+columns within one day. The model fits a Zipf distribution to each key, corrects it by the pair counts, and derives the number of cells and the bits
+for each. A key that is constant in a transaction, such as the customer, is drawn once for each transaction that the filters keep. Observed transfers then calibrate each shape of definition. `CostModelAccuracyTest` compares uncalibrated estimates with encoded bytes.

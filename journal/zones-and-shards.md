@@ -53,3 +53,12 @@ Before, an added hub's standby was always the old primary. Now any hub may be th
 - A hub that answers the leader, but is cut off from other hubs or has a stalled disk, gets no replacement.
 - Only temporary replicas copy at a limited rate. A topology change copies at the backbone's.
 - A local cluster's sites have no region, so its shards are ranges of ids.
+
+## The order of preference
+
+| Choice | Rule |
+| --- | --- |
+| Primary | The hubs of a site's region, or else all hubs, get equal runs of sites by region and id. |
+| Shard | A hub's sites of one region, in groups of about 32 and at most 48. Small regions share one. Site 0 is alone in shard 0. |
+| Standby | A hub in another zone, then in the primary's region, then with the fewest standby sites. |
+| Order of preference | The replicas, then the other hubs with alternating zones. |
