@@ -8,7 +8,7 @@
 
 **Fix:** The lowest version includes the last replacement of each table's name. That of a view is required unless an offline site holds the query back.
 
-**What failed on the way:** Requiring a view's version in an outage too would fail every dashboard whose view a nightly job replaces. Such a stale answer therefore still has today's definition at an older version.
+**What failed on the way:** Requiring a view's version in an outage too would fail every dashboard whose view a nightly job replaces. That left [a wrong answer](replaced_view_keeps_version_during_outage.md), so it is now required too.
 The promise check missed the bug, since its swaps also write the table.
 
 **Cost:** A join with a table that was swapped during an outage waits for the site, as after a write.

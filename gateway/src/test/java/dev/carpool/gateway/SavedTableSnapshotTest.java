@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A statement reads the saved relations at one version, and a commit validates what its transaction has relied on. */
 class SavedTableSnapshotTest {
@@ -93,7 +92,6 @@ class SavedTableSnapshotTest {
     }
 
     @Test
-    @ExpectedToFail(value = "replaced_view_keeps_version_during_outage", withExceptions = AssertionError.class)
     void replacedViewGivesNoOtherRowsAtTheVersionOfAnOutage() throws SQLException {
         String viewSql = "CREATE OR REPLACE VIEW cheap AS SELECT id FROM items WHERE id < ";
         String sql = "SELECT count(*), max(snapshot_version()) FROM cheap";
@@ -105,6 +103,42 @@ class SavedTableSnapshotTest {
         execute(second, viewSql + 9);
 
         assertThat(queryRows(first, sql)).allMatch(row -> row.equals(before) || !row.endsWith(version));
+    }
+
+    @Test
+    void viewThatIsCreatedAgainUnchangedKeepsTheVersionOfAnOutage() throws SQLException {
+        String viewSql = "CREATE VIEW cheap AS SELECT id FROM items WHERE id < 5";
+        String sql = "SELECT max(snapshot_version()) FROM cheap";
+        execute(second, viewSql);
+        String version = queryRows(first, sql).getFirst();
+        cluster.scheduler.fallbackVersion = Long.parseLong(version);
+
+        execute(second, "DROP VIEW cheap; " + viewSql);
+        execute(second, viewSql.replace("CREATE", "CREATE OR REPLACE"));
+
+        assertThat(queryRows(first, sql)).containsExactly(version);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE OR REPLACE VIEW source AS TABLE archive",
+                "DROP VIEW shared, source; ALTER TABLE archive RENAME TO shared"
+            })
+    void transactionFailsForARedefinitionOnlyAtAnOlderVersion(String sql) throws SQLException {
+        String versionSql = "SELECT max(snapshot_version()) FROM items";
+        execute(second, "CREATE VIEW source AS TABLE inbox; CREATE VIEW shared AS TABLE source");
+        cluster.scheduler.fallbackVersion = Long.parseLong(
+                queryRows(second, "SELECT max(snapshot_version()) FROM inbox").getFirst());
+        execute(second, sql);
+
+        execute(first, BEGIN_REPEATABLE_READ + "; " + versionSql + "; TABLE inbox");
+        assertThat(getSqlState(first, "TABLE shared")).isEqualTo("40001");
+
+        cluster.scheduler.fallbackVersion = 0;
+        execute(first, "ROLLBACK");
+        execute(first, BEGIN_REPEATABLE_READ + "; " + versionSql);
+        assertThat(queryRows(first, "TABLE shared")).isEmpty();
     }
 
     @Test

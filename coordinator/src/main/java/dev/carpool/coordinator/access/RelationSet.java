@@ -161,6 +161,7 @@ public final class RelationSet {
                         && latest.creationMicros() == committed.creationMicros()
                         && describeSchema(latestState, latest).equals(describeSchema(state, committed)));
         snapshot.checkName(committed.name());
+        snapshot.checkDefinition(committed, () -> describeRelation(view));
         if (!keepsRights) {
             throw createConflict(view);
         }

@@ -20,7 +20,8 @@ import java.util.stream.Stream;
  *
  * @param maxVersion returns the last snapshot version before the commit that follows state; 0 while that is unknown
  * @param version the snapshot version of the rows; Long.MAX_VALUE until a query has fixed it
- * @param acknowledgedVersion covers every row that was acknowledged before the first statement
+ * @param acknowledgedVersion covers every row and redefinition that was acknowledged before the first statement
+ * @param acknowledgedRedefinitions those from before the first statement
  * @param uncertainNames the relations that were redefined while the first query ran, before or after its version
  * @param redefinitions returns the latest ones of the log
  */
@@ -29,19 +30,38 @@ public record RelationSnapshot(
         LongSupplier maxVersion,
         long version,
         long acknowledgedVersion,
+        Redefinitions acknowledgedRedefinitions,
         Set<String> uncertainNames,
         Supplier<Redefinitions> redefinitions) {
 
     /** Returns the present state of a replica of the log. */
     public static RelationSnapshot takeFrom(QueryTable table) {
-        return table.mapViews((state, maxVersion) -> new RelationSnapshot(
-                state, maxVersion, Long.MAX_VALUE, state.getTableVersion(), Set.of(), table::getRedefinitions));
+        return table.mapViews((state, maxVersion) -> {
+            Redefinitions acknowledged = table.getRedefinitions();
+            long acknowledgedVersion = Math.max(
+                    state.getTableVersion(),
+                    acknowledged.findLatestVersion(state.viewsByName().values()));
+            return new RelationSnapshot(
+                    state,
+                    maxVersion,
+                    Long.MAX_VALUE,
+                    acknowledgedVersion,
+                    acknowledged,
+                    Set.of(),
+                    table::getRedefinitions);
+        });
     }
 
     /** Returns this snapshot at the version of a query that has read it. */
     public RelationSnapshot withVersion(long answerVersion) {
         return new RelationSnapshot(
-                state, maxVersion, answerVersion, acknowledgedVersion, uncertainNames, redefinitions);
+                state,
+                maxVersion,
+                answerVersion,
+                acknowledgedVersion,
+                acknowledgedRedefinitions,
+                uncertainNames,
+                redefinitions);
     }
 
     /**
@@ -68,6 +88,7 @@ public record RelationSnapshot(
                 () -> 0,
                 answerVersion,
                 acknowledgedVersion,
+                acknowledgedRedefinitions,
                 Stream.concat(changedNames, restoredNames).collect(Collectors.toSet()),
                 redefinitions);
     }
@@ -78,6 +99,17 @@ public record RelationSnapshot(
             throw fail(
                     ErrorCode.SERIALIZATION_FAILURE,
                     "could not serialize access due to a concurrent change of a relation's definition");
+        }
+    }
+
+    /** Throws if an unavailable site holds this snapshot at a version at which the name of {@code relation} had another meaning. */
+    void checkDefinition(View relation, Supplier<String> description) {
+        if (acknowledgedRedefinitions.isRedefinedAfter(relation.name(), version)) {
+            throw fail(
+                    ErrorCode.SERIALIZATION_FAILURE,
+                    "%s was replaced after snapshot version %d, at which an unavailable site holds this transaction",
+                    description.get(),
+                    version);
         }
     }
 

@@ -5,11 +5,11 @@ import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.query.Namespace;
 import dev.carpool.core.query.View;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -37,10 +37,10 @@ public record Redefinitions(long minVersion, Map<String, Long> versionsByName) {
         return getVersion(name) > version;
     }
 
-    /** Returns the latest replacement among the names of some saved relations of a namespace, or 0. */
-    public long findLatestVersion(Namespace namespace, Predicate<View> isIncluded) {
-        return namespace.views().values().stream()
-                .filter(view -> !view.isTemporary() && isIncluded.test(view))
+    /** Returns the latest replacement among the names of the saved {@code relations}, or 0. */
+    public long findLatestVersion(Collection<View> relations) {
+        return relations.stream()
+                .filter(view -> !view.isTemporary())
                 .mapToLong(view -> getVersion(view.name()))
                 .max()
                 .orElse(0);

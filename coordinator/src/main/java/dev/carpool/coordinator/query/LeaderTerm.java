@@ -4,7 +4,6 @@ import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.log.Outcome;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.log.QueryRecord;
-import dev.carpool.coordinator.log.Redefinitions;
 import dev.carpool.coordinator.log.Submission;
 import dev.carpool.coordinator.schedule.QueryScheduler;
 import dev.carpool.coordinator.schedule.QueryScheduler.ScheduledQuery;
@@ -16,7 +15,6 @@ import dev.carpool.core.fairness.Cost;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.Namespace;
 import dev.carpool.core.query.ResultColumn;
-import dev.carpool.core.query.View;
 import dev.carpool.protocol.ResultPage;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -195,25 +193,23 @@ final class LeaderTerm implements AutoCloseable {
         boolean hidesPlan =
                 submission.explainMode() != QueryScheduler.ExplainMode.NONE && GrantedViews.hasGrantedView(submission);
         Namespace namespace = submission.context().namespace();
-        Redefinitions redefinitions = log.getTable().getRedefinitions();
-        boolean isPinned = submission.pinnedVersion() != 0;
-        // An earlier version has other rows under the name of a table that was swapped in.
-        long tableVersion = isPinned
+        // An earlier version has other rows under the name of a swapped table or a replaced view.
+        long relationVersion = submission.pinnedVersion() != 0
                 ? 0
-                : Math.max(namespace.getTableVersion(), redefinitions.findLatestVersion(namespace, View::isTable));
-        // A replaced view does not make its readers wait for an offline site.
-        long viewVersion = isPinned ? 0 : redefinitions.findLatestVersion(namespace, view -> !view.isTable());
+                : Math.max(
+                        namespace.getTableVersion(),
+                        log.getTable()
+                                .getRedefinitions()
+                                .findLatestVersion(namespace.views().values()));
         // A query on saved tables alone does not move the cluster to a new version, which every hub would have to
         // reach.
         boolean needsSnapshot = !compiled.fragments().isEmpty()
                 || !compiled.referenceColumns().isEmpty()
                 || compiled.residualSql().contains(CompiledQuery.SNAPSHOT_VERSION_TOKEN);
-        long preferredVersion =
-                Math.max(submission.relationVersions().preferredVersion(), needsSnapshot ? viewVersion : 0);
+        long preferredVersion = submission.relationVersions().preferredVersion();
         if (preferredVersion != 0) {
             scheduler.requireVersion(preferredVersion);
         }
-        long minAnswerVersion = Math.max(tableVersion, needsSnapshot ? 0 : viewVersion);
         CompletableFuture<QueryScheduler.Completion> execution = scheduler.execute(new ScheduledQuery(
                 query.queryId(),
                 submission.userName(),
@@ -222,7 +218,7 @@ final class LeaderTerm implements AutoCloseable {
                         ? () -> compiler.compileWithoutPeriods(submission)
                         : null,
                 hidesPlan ? QueryScheduler.ExplainMode.NONE : submission.explainMode(),
-                Math.max(submission.minVersion(), needsSnapshot ? tableVersion : 0),
+                Math.max(submission.minVersion(), needsSnapshot ? relationVersion : 0),
                 submission.pinnedVersion(),
                 submission.isPast(),
                 submission
@@ -244,7 +240,7 @@ final class LeaderTerm implements AutoCloseable {
                     new Outcome.Succeeded(
                             completion.completedAtMs(),
                             columns,
-                            completion.answer().raiseVersion(minAnswerVersion),
+                            completion.answer().raiseVersion(relationVersion),
                             usage.cost(),
                             usage.waits()));
         });
