@@ -6,12 +6,12 @@
 
 **Cause:** Its age was the leader's wall clock less the version, but versions follow the fastest site.
 
-**Fix:** Each site that the query reads reports the age of the first commit that the version omits, as for any other answer. The age is also at least that by the versions' clock, and at most `query.max_clock_skew_s` more.
+**Fix:** Each site that the query reads reports the age of the first commit that the version omits, as for any other answer. For the other sites, each hub extrapolates the clocks that were set back (`ClockHistory`), and the leader keeps that across the hubs' restarts.
+The age is at least that by the versions' clock, and at most `query.max_clock_skew_s` more. A version whose clocks neither the leader nor a hub's current process has seen gets that maximum.
 
-**What failed on the way:** The first fix used only the leader's clocks, and a tester got a fresh mark again once the site's clock had been corrected (`past_answer_is_fresh_after_clock_correction`). The time of the next lower version, which fresh answers use, would overstate the age of an instant by any idle period before it.
+**What failed on the way:** The first fix used only the leader's clocks, and a tester got a fresh mark again once the site's clock had been corrected (`past_answer_is_fresh_after_clock_correction`). The second asked only the sites that the query reads (`past_answer_ignores_unread_site`).
+Asking every site would make a one-store query wait for all 640, and fail with any outage. A site's commit times cannot give its lead, since a replica that catches up looks the same. The time of the next lower version, which fresh answers use, would overstate the age of an instant by any idle period before it.
 
-**Open:** A query that does not read the site whose clock was fast still gets only the age by the corrected clocks (`past_answer_ignores_unread_site`). Asking every site would make a one-store query wait for all 640, and fail with any outage. The hubs would have to keep how far each site's clock has led. `ageCoversASiteThatTheQueryDoesNotRead` is expected to fail.
+**Cost:** One small request beside each transfer for a past version, and three numbers in a hub's link report. The age of an earlier version is overstated by that skew after a site's reboot, after a hub's restart and an election, or after a hub had no leader for 10 s.
 
-**Cost:** One small request beside each transfer for a past version. After a site's reboot, the age of an earlier version is overstated by that skew.
-
-**Test:** `PastVersionClockTest.versionFromAFastSiteClockAgesAndOutlivesItsLeader` and `versionAheadOfTheKnownClocksHasTheAgeOfTheFirstOmittedCommit` fail without the fix. `HubStoreTest.pastReadChangesNothingThatIsRetained` now expects that request. Both reproductions pass.
+**Test:** `PastVersionClockTest` has five cases that fail without the fix, and `ClockHistoryRecorderTest` covers the hub. All three reproductions pass.

@@ -16,4 +16,15 @@ public record LinkReport(
         Map<Integer, SourceHealth> sourceHealth,
         LinkTraffic traffic,
         ExitCause previousExit,
-        long servingNanos) {}
+        long servingNanos,
+        ClockHistory clocks) {
+    /** Creates the report of a simulated hub, whose sites have right clocks. */
+    public LinkReport(
+            Map<Integer, Long> confirmationAgesMs,
+            Map<Integer, SourceHealth> sourceHealth,
+            LinkTraffic traffic,
+            ExitCause previousExit,
+            long servingNanos) {
+        this(confirmationAgesMs, sourceHealth, traffic, previousExit, servingNanos, ClockHistory.EMPTY);
+    }
+}

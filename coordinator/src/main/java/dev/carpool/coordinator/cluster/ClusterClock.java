@@ -29,6 +29,7 @@ public final class ClusterClock {
     private final long maxSkewMicros;
     private final long maxSiteSkewMicros;
     private final Map<String, Report> reportsByHub = new HashMap<>();
+    private final ClockLeads leads = new ClockLeads();
     private long siteCount;
     /** The leader's clock less its monotonic clock, when a hub last agreed with it. */
     private long agreedOffsetMicros;
@@ -71,6 +72,9 @@ public final class ClusterClock {
                         reply.sitesConfirmingClock(),
                         loop.getNanos(),
                         reply.futureCommitVersions()));
+        if (reply.links() != null) {
+            leads.addReport(hub, reply.clock().processId(), reply.links().clocks(), getMonotonicMicros());
+        }
         long ownMicros = loop.getEpochMicros();
         if (!isContradicted && ownMicros - reply.epochMicros() <= maxSkewMicros) {
             agreedOffsetMicros = ownMicros - getMonotonicMicros();
@@ -112,6 +116,11 @@ public final class ClusterClock {
                 .mapToLong(report -> report.siteEpochMicros() + getAgeMicros(report))
                 .filter(micros -> micros <= maxMicros)
                 .reduce(ownMicros, Math::max);
+    }
+
+    /** Returns how old a site clock that was set back can make a commit above {@code version}; Long.MAX_VALUE if that is unknown. */
+    public long getLeadAgeNanos(long version) {
+        return TimeUnit.MICROSECONDS.toNanos(leads.getAgeMicros(version, getMonotonicMicros()));
     }
 
     /** Returns {@link #getVersionMicros} once a hub has reported. Any thread may call it. */

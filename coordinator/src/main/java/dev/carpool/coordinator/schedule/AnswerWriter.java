@@ -54,10 +54,10 @@ final class AnswerWriter {
         long completedAtMs = loop.getEpochMicros() / 1000;
         long ageNanos = attempt.getAgeNanos(query, loop.getNanos());
         if (attempt.key.isPast()) {
-            // Sites do not know the age of a commit from before their reboot, but no version was further ahead of the
-            // clock.
+            // Only the sites that the query reads report an age. It is unknown after a reboot, as the lead of a clock
+            // can be, but no version was more than the maximum skew ahead.
             ageNanos = Math.min(
-                    ageNanos,
+                    Math.max(ageNanos, cluster.getClock().getLeadAgeNanos(attempt.key.version())),
                     versions.getPastAgeNanos(attempt.key.version())
                             + cluster.getClock().getMaxSkew().toNanos());
         }

@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PastVersionClockTest {
     private final TestingSimulation simulation = new TestingSimulation(1, 3, Map.of());
@@ -47,13 +46,44 @@ class PastVersionClockTest {
     }
 
     @Test
-    @ExpectedToFail(value = "past_answer_is_marked_fresh", withExceptions = AssertionError.class)
     void ageCoversASiteThatTheQueryDoesNotRead() {
         simulation.hubs.siteClockOffsets.put(3, Duration.ofMinutes(5));
         long version = simulation.loop.getEpochMicros() + TimeUnit.MINUTES.toMicros(3);
+        simulation.runFor(Duration.ofSeconds(1));
 
         assertThat(runPastQuery(version, Sites.NONE).outcome.resultNow().stalenessMs())
-                .isGreaterThanOrEqualTo(120_000L);
+                .isGreaterThanOrEqualTo(121_000L);
+    }
+
+    @Test
+    void leaderKeepsALeadThatTheHubsForget() {
+        simulation.hubs.siteClockOffsets.put(3, Duration.ofMinutes(5));
+        long version = simulation.loop.getEpochMicros() + TimeUnit.MINUTES.toMicros(3);
+        simulation.runFor(Duration.ofSeconds(1));
+        simulation.hubs.siteClockOffsets.clear();
+
+        assertThat(runPastQuery(version, Sites.NONE).outcome.resultNow().stalenessMs())
+                .isBetween(120_000L, 130_000L);
+
+        simulation.runFor(Duration.ofMinutes(6));
+        assertThat(runPastQuery(simulation.loop.getEpochMicros(), Sites.NONE)
+                        .outcome
+                        .resultNow()
+                        .stalenessMs())
+                .isLessThan(5000);
+    }
+
+    @Test
+    void versionWhoseClocksNoNodeHasSeenIsOlderByTheMaximumSkew() {
+        long version = simulation.loop.getEpochMicros();
+        simulation.hubs.unobservedVersion = version + 1;
+        simulation.replaceLeader();
+        simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(runPastQuery(version, Sites.NONE).outcome.resultNow().stalenessMs())
+                .isBetween(600_000L, 610_000L);
+        assertThat(runPastQuery(version + 1, Sites.NONE).outcome.resultNow().stalenessMs())
+                .isLessThan(10_000);
     }
 
     private Submission runPastQuery(long version) {

@@ -16,6 +16,7 @@ import dev.carpool.core.query.WindowPlan;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.protocol.AwaitOutcomes;
 import dev.carpool.protocol.AwaitRun;
+import dev.carpool.protocol.ClockHistory;
 import dev.carpool.protocol.ClockReading;
 import dev.carpool.protocol.Confirmation;
 import dev.carpool.protocol.CopyOrder;
@@ -121,6 +122,8 @@ final class TestingHubs implements HubCaller {
     final Map<Integer, Duration> siteClockOffsets = new HashMap<>();
     /** The sites whose offset in {@link #siteClockOffsets} the hubs know. */
     IntRanges sitesWithReportedClock = IntRanges.EMPTY;
+    /** The version up to which the hubs have not seen the sites' clocks. */
+    long unobservedVersion;
 
     /** A site's merges once it has closed a version. */
     BiFunction<Integer, Long, MergeIntervals> merges = (_, _) -> MergeIntervals.EMPTY;
@@ -316,6 +319,15 @@ final class TestingHubs implements HubCaller {
                 - siteClockOffsets.getOrDefault(siteId, Duration.ZERO).toNanos();
     }
 
+    /** A fast clock that the hubs do not report stands for one that has just been corrected. */
+    private ClockHistory createClockHistory() {
+        long leadClockMicros = siteClockOffsets.keySet().stream()
+                .filter(siteId -> !sitesWithReportedClock.contains(siteId))
+                .mapToLong(this::getSiteClockMicros)
+                .reduce(0, Math::max);
+        return new ClockHistory(unobservedVersion, leadClockMicros, leadClockMicros);
+    }
+
     long getSiteClockMicros(int siteId) {
         return loop.getTrueEpochMicros()
                 + siteClockOffsets.getOrDefault(siteId, Duration.ZERO).toNanos() / 1000;
@@ -496,7 +508,8 @@ final class TestingHubs implements HubCaller {
                                         sourceHealth,
                                         new LinkTraffic(hub.processId, 0, Map.of()),
                                         hub.previousExit,
-                                        loop.getNanos() - hub.firstHeartbeatNanos)
+                                        loop.getNanos() - hub.firstHeartbeatNanos,
+                                        createClockHistory())
                                 : null));
                 hub.lastHeartbeat = heartbeat;
                 hub.lastHeartbeatNanos = loop.getNanos();

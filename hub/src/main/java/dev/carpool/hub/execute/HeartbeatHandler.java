@@ -10,6 +10,7 @@ import dev.carpool.core.config.SiteLink;
 import dev.carpool.core.statistics.TableStatistics;
 import dev.carpool.hub.link.ReferenceStore;
 import dev.carpool.hub.store.AggregateStore;
+import dev.carpool.protocol.ClockHistory;
 import dev.carpool.protocol.ExitCause;
 import dev.carpool.protocol.Heartbeat;
 import dev.carpool.protocol.HubCaller;
@@ -38,6 +39,7 @@ final class HeartbeatHandler {
     private final SiteTrafficCounter traffic = new SiteTrafficCounter();
 
     private final CpuLoadMonitor cpuLoad = new CpuLoadMonitor(SYSTEM.getAvailableProcessors());
+    private final ClockHistoryRecorder clocks = new ClockHistoryRecorder();
     private final HubInventory inventory;
 
     private final VersionAdvancer versions;
@@ -108,15 +110,18 @@ final class HeartbeatHandler {
                 IntRanges.from(control.outageNanosBySite().keySet().stream().mapToInt(Integer::intValue));
         IntRanges silentSites =
                 gateway.getSilentSites().intersect(request.sites().union(IntRanges.of(SiteLink.REFERENCE_SITE_ID)));
+        long latestCommitVersion = gateway.getLatestCommitVersion();
+        long siteClockMicros = gateway.getSiteClockMicros(unavailableSites);
+        ClockHistory clockHistory = clocks.addSample(nanoClock.getAsLong(), siteClockMicros, latestCommitVersion);
         return new Heartbeat.Reply(
                 gateway.getConnectedSites().subtract(store.getUnfilledSites()),
                 // A new leader must not take a version below those at which the hubs hold an offline site's data.
-                Math.max(gateway.getLatestCommitVersion(), gateway.getLatestClosedVersion()),
+                Math.max(latestCommitVersion, gateway.getLatestClosedVersion()),
                 gateway.getReferenceCommitVersion(),
                 gateway.getFutureCommitVersions(),
                 gateway.countRecoveries(),
                 ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
-                gateway.getSiteClockMicros(unavailableSites),
+                siteClockMicros,
                 gateway.getSitesConfirmingClock(),
                 windows.readClock(),
                 getHeadVersions(unavailableSites.union(silentSites)),
@@ -143,7 +148,8 @@ final class HeartbeatHandler {
                                 gateway.getSourceHealth(),
                                 traffic.getTraffic(),
                                 previousExit,
-                                nowNanos - current.firstReceivedAtNanos())
+                                nowNanos - current.firstReceivedAtNanos(),
+                                clockHistory)
                         : null);
     }
 
