@@ -365,14 +365,18 @@ class SchemaChangeIT {
     }
 
     private long measureSiteBytes(Callable<?> action) throws Exception {
-        long before = chain.send(getNode("site-3"), "/v1/bytes", null)
-                .path("transfer_bytes_sent")
-                .asLong();
+        long before = sumQueryTransferBytes();
         action.call();
-        return chain.send(getNode("site-3"), "/v1/bytes", null)
-                        .path("transfer_bytes_sent")
-                        .asLong()
-                - before;
+        return sumQueryTransferBytes() - before;
+    }
+
+    /** Leaves out the copy of the columns, which the hub starts by itself at any time after the first large aggregate. */
+    private long sumQueryTransferBytes() throws Exception {
+        return chain.send(getNode("site-3"), "/v1/bytes/transfers", null)
+                .valueStream()
+                .filter(transfer -> !transfer.path("query_ids").isEmpty())
+                .mapToLong(transfer -> transfer.path("bytes_sent").asLong())
+                .sum();
     }
 
     private List<String> queryRows(String sql) throws Exception {

@@ -55,6 +55,9 @@ final class ReplicatedReferenceStore implements ReferenceStore {
     /** How long queries wait for changes before they fall back on the copy. The update itself continues. */
     private static final Duration UPDATE_TIMEOUT = Duration.ofSeconds(5);
 
+    /** How much longer they wait if the copy has their version, but not its age. An outage of under 20 s gives no stale answer. */
+    private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(15);
+
     private final String hubName;
     private final Catalog catalog;
     private final LocalReferences local;
@@ -202,14 +205,28 @@ final class ReplicatedReferenceStore implements ReferenceStore {
             return updated.thenApply(this::createSnapshot);
         }
         return clock.addExtensibleTimeout(updated, UPDATE_TIMEOUT)
+                .exceptionallyCompose(error ->
+                        error instanceof TimeoutException && needsConfirmation && lacksOnlyConfirmation(version)
+                                ? clock.addTimeout(updates.requestUpdate(version), CONFIRMATION_TIMEOUT)
+                                : CompletableFuture.failedFuture(error))
                 .exceptionallyCompose(error -> {
-                    if (!(error instanceof TimeoutException)) {
+                    if (!(error instanceof TimeoutException || error.getCause() instanceof TimeoutException)) {
                         return CompletableFuture.failedFuture(error);
                     }
-                    isSiteUnreachable = true;
+                    if (!local.isConfirmed(version)) {
+                        isSiteUnreachable = true;
+                    }
                     return CompletableFuture.completedFuture(version);
                 })
                 .thenApply(this::createSnapshot);
+    }
+
+    /** Such a version has only the age of an earlier one, which after a restart can be any past version that a query has read. */
+    private boolean lacksOnlyConfirmation(long version) {
+        ReferenceCopy current = local.findCopy();
+        return current != null
+                && current.getToVersion() >= version
+                && local.findFreshness(current, version).isEmpty();
     }
 
     private Snapshot createSnapshot(long version) {

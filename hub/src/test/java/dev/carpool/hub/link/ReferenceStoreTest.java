@@ -24,6 +24,8 @@ import dev.carpool.storage.version.TableLoader;
 import dev.carpool.transport.rpc.CallOptions;
 import dev.carpool.transport.rpc.RpcCaller;
 import dev.carpool.transport.rpc.RpcMethod;
+import io.micrometer.core.instrument.Metrics;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -118,9 +120,9 @@ class ReferenceStoreTest {
                 measureBytesToSite(1, cluster.commit(0, List.of(upsert("products", 3, "moved", 1, "renamed"))));
 
         // The names alone take 16 bytes a product.
-        assertThat(copyBytes).isLessThan(PRODUCT_COUNT);
-        assertThat(unchangedBytes).isLessThan(250);
-        assertThat(changedBytes).isLessThan(250);
+        assertThat(copyBytes).isPositive().isLessThan(PRODUCT_COUNT / 2);
+        assertThat(unchangedBytes).isZero();
+        assertThat(changedBytes).isPositive().isLessThan(70);
     }
 
     @Test
@@ -144,7 +146,7 @@ class ReferenceStoreTest {
         cluster.startSite(1);
         waitUntil(() -> cluster.getGateway(0).getStatistics().containsKey(1));
 
-        assertThat(measureBytesToSite(0, version)).isLessThan(copyBytes / 20);
+        assertThat(measureBytesToSite(0, version)).isLessThan(copyBytes / 30);
         assertThat(fetchCategories(0, version)).containsExactly(List.of("tea", "1"));
         Freshness freshness = open(0, version).getFreshness();
         assertThat(freshness.unreachableSites()).isEqualTo(IntRanges.of(0));
@@ -343,7 +345,7 @@ class ReferenceStoreTest {
                 0, List.of(upsert("products", 3, "moved", 7, "name"), delete("products", 4, null, null, null)));
 
         // The categories alone take 5 bits a product.
-        assertThat(measureBytesToSite(0, later)).isLessThan(PRODUCT_COUNT / 5);
+        assertThat(measureBytesToSite(0, later)).isPositive().isLessThan(PRODUCT_COUNT / 7);
         assertThat(fetchCategories(0, later).getFirst().getFirst()).isEqualTo("moved");
         assertThat(fetchCategories(0, version).getFirst().getFirst()).isEqualTo("c" + supplierIds[3] % 32);
     }
@@ -371,7 +373,8 @@ class ReferenceStoreTest {
         long version = cluster.commit(0, List.of(upsert("suppliers", 1, "NL")));
         open(0, version);
         long laterVersion = commitProducts();
-        cluster.getProxy(0, 0).stallAfter(1);
+        // With a working link at another hub, the copy could catch up there before the update's timeout.
+        List.of(0, 1, 2).forEach(hubIndex -> cluster.getProxy(0, hubIndex).stallAfter(1));
 
         assertThatThrownBy(() -> open(0, laterVersion))
                 .cause()
@@ -379,7 +382,7 @@ class ReferenceStoreTest {
                         SitesUnavailableException.class,
                         error -> assertThat(error.getReadableVersion()).isEqualTo(version));
 
-        cluster.getProxy(0, 0).resume();
+        List.of(0, 1, 2).forEach(hubIndex -> cluster.getProxy(0, hubIndex).resume());
         // Requests fail until the site's first reply, which must arrive within the store's own update timeout.
         cluster.waitUntil(() -> cluster.getGateway(0).getConnectedSites().contains(0), Duration.ofSeconds(5));
         assertThat(readRows(0, "products", laterVersion)).hasSize(PRODUCT_COUNT);
@@ -406,6 +409,24 @@ class ReferenceStoreTest {
                         cluster.getHub(2).database(), latest.join().getRelationSql("suppliers")))
                 .hasSize(22);
         assertThat(requestedVersions).hasSize(2).contains(latestVersion);
+    }
+
+    @Test
+    void aHeldVersionOutwaitsASlowUpdateForItsConfirmation() {
+        open(2, cluster.commit(0, List.of(upsert("suppliers", 0, "NL"))));
+        long heldVersion = cluster.commit(0, List.of(upsert("suppliers", 1, "BE")));
+        long copyVersion = cluster.commit(0, List.of(upsert("suppliers", 2, "DE")));
+        open(2, copyVersion);
+        CompletableFuture<Boolean> resumed = new CompletableFuture<>();
+        cluster.peerDecorator = peer -> new DelayedPeer(peer, resumed, ConcurrentHashMap.newKeySet());
+
+        CompletableFuture<ReferenceSnapshot> held =
+                cluster.getHub(2).links().getReferenceStore().open(heldVersion);
+        assertThatThrownBy(() -> open(2, copyVersion + 1)).hasCauseInstanceOf(SitesUnavailableException.class);
+        cluster.stopClock();
+        resumed.complete(true);
+
+        assertThat(held.join().getFreshness().unreachableSites()).isEqualTo(IntRanges.EMPTY);
     }
 
     @Test
@@ -442,10 +463,17 @@ class ReferenceStoreTest {
                         .toList());
     }
 
+    /** Counts the reference columns that a fetch sends. The socket also carries pings and probes, which depend on timing. */
     private long measureBytesToSite(int hubIndex, long version) {
-        long startBytes = cluster.getProxy(1, hubIndex).getBytesToSite();
-        assertThat(fetchCategories(hubIndex, version)).hasSize(1);
-        return cluster.getProxy(1, hubIndex).getBytesToSite() - startBytes;
+        SimpleMeterRegistry registry = new SimpleMeterRegistry();
+        Metrics.addRegistry(registry);
+        try {
+            assertThat(fetchCategories(hubIndex, version)).hasSize(1);
+            return (long) registry.counter("carpool.link.payload.bytes", "kind", "reference_columns")
+                    .count();
+        } finally {
+            Metrics.removeRegistry(registry);
+        }
     }
 
     private List<List<String>> fetchCategories(int hubIndex, long version) {
