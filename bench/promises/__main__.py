@@ -47,9 +47,6 @@ def get_tuning(arguments: argparse.Namespace) -> dict[str, str]:
 
 def create_load(client: Client, arguments: argparse.Namespace, has_shared_clock: bool) -> Load:
     client.api.wait_until_healthy(list(client.api.roles))
-    # A staged upgrade keeps the older release's settings.
-    is_untuned = getattr(arguments, "default_settings", False) or getattr(arguments, "offline_site", None) is not None
-    unused_paths = [*arguments.unused_paths, *(fast_paths.TUNED_PATHS if is_untuned else ())]
     options = LoadOptions(
         arguments.seed,
         arguments.seconds,
@@ -60,7 +57,7 @@ def create_load(client: Client, arguments: argparse.Namespace, has_shared_clock:
         has_shared_clock,
         arguments.max_wait_seconds,
         arguments.allow_refusals,
-        [name for name in fast_paths.REQUIRED_COUNTERS if name not in unused_paths],
+        [name for name in fast_paths.REQUIRED_COUNTERS if name not in arguments.unused_paths],
     )
     load = Load(client, options)
     if not getattr(arguments, "upgrade_from", None):
@@ -127,7 +124,9 @@ def run_locally(arguments: argparse.Namespace) -> bool:
     cluster = ClusterDriver(arguments.upgrade_from or arguments.launcher, directory / "cluster", directory / "data")
     tuning = get_tuning(arguments)
 
-    settings = model.SCHEMA_SETTINGS | (parse_settings(arguments.set) if arguments.upgrade_from else tuning)
+    # An older release may lack the tuned settings, so it gets them only if a staged upgrade keeps its configuration.
+    is_tuned_later = arguments.upgrade_from and arguments.offline_site is None
+    settings = model.SCHEMA_SETTINGS | (parse_settings(arguments.set) if is_tuned_later else tuning)
     injector_class = INJECTORS[arguments.faults]
     options = [f"--hubs={NODE_COUNT_PER_ROLE}"]
     if issubclass(injector_class, OverlappingFaultInjector):

@@ -38,6 +38,15 @@ def name_healthy_site_as_lagging(record: list[Exchange], history: History) -> No
     answer.read.reply |= {"staleness_ms": 60_001, "stale": True, "lagging_sites": [1, 2]}
 
 
+def name_recovered_site_as_lagging(record: list[Exchange], history: History) -> None:
+    """The site has recovered during the wait, and before the oldest commit that the answer omits."""
+    answer = find_final_answer(history)
+    remove_faults(record)
+    add_fault(record, "site-0", answer.submit_time, answer.submit_time + 1)
+    answer.read.end = answer.submit_time + 70
+    answer.read.reply |= {"staleness_ms": 60_001, "stale": True, "lagging_sites": [0]}
+
+
 def take_old_snapshot_in_fault(record: list[Exchange], history: History) -> None:
     answer = find_final_answer(history)
     add_fault(record, "hub-1", answer.submit_time, answer.read.end)
@@ -100,6 +109,7 @@ def disable_aggregates(_: list[Exchange], history: History) -> None:
 
 DEFECTS: dict[Callable[[list[Exchange], History], None], str] = {
     name_healthy_site_as_lagging: "stale without a cause",
+    name_recovered_site_as_lagging: "stale without a cause",
     take_old_snapshot_in_fault: "stale without a cause",
     become_stale_without_fault: "stale without a cause",
     lose_age_without_reboot: "stale without a cause",

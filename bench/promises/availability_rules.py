@@ -39,7 +39,9 @@ def check_stale_cause(history: History, request: model.Row, read: Exchange, subm
     is_excluding = "unavailable_sites" in request
     lagging_sites, wait_ms = read.reply["lagging_sites"], round(1000 * (read.end - submit_time))
     if lagging_sites:
-        are_offline = all(is_site_offline(history, site_id, submit_time, read.end) for site_id in lagging_sites)
+        # The fault must lie within both the query's wait and the answer's age.
+        start_time = max(submit_time - RECONNECTION_TIMEOUT_S, read.end - staleness_ms / 1000)
+        are_offline = all(history.has_node_fault(f"site-{site_id}", start_time, read.end) for site_id in lagging_sites)
         is_explained = are_offline and (lagging_sites == [0] or not is_excluding)
     elif "as_of_version" in request:
         is_explained = True

@@ -14,7 +14,7 @@ from availability_rules import STALE_AGE_MS, check_refusals, check_stale_answers
 from client import UNIQUE_VIOLATION
 from fast_paths import check_fast_paths
 from faults import LONG_OUTAGE_S
-from history import CLOCK_TOLERANCE_MS, Answer, History, Violation, get_commit_version, index_first, is_applied, is_finished
+from history import CLOCK_TOLERANCE_MS, Answer, History, Violation, can_read_site, get_commit_version, index_first, is_applied, is_finished
 from queries import FAILING_SQL
 from record import REJECTION_STATUSES, RETRYABLE_CODES, STALE_CODE, UNKNOWN_COMMIT_CODE, UNKNOWN_OUTCOME_STATUSES, Exchange
 from row_rules import check_rows
@@ -30,7 +30,8 @@ LOGIN_DENIAL_CODES = ("28000", "28P01", "57P01", CANCELLATION_CODE)
 REFUSED_LOGIN_PATTERN = re.compile("FATAL: +(password authentication failed|terminating connection because user)")
 LOST_CONNECTION_PATTERN = re.compile("Connection refused|Connection reset|closed (the connection )?unexpectedly|EOF detected")
 # A role's login needs a majority of the coordinators, with a confirmed log. psql does not show its 57P03.
-NO_MAJORITY_PATTERN = re.compile("FATAL: +(No majority|Waiting for a hub to confirm that the query log)")
+NO_MAJORITY_PATTERN = re.compile("FATAL: +No majority")
+UNCONFIRMED_LOG_PATTERN = re.compile("FATAL: +Waiting for a hub to confirm that the query log")
 OUTCOME_FIELDS = ("state", "snapshot_version", "completed_at_ms", "staleness_ms", "stale", "lagging_sites", "error")
 
 
@@ -80,17 +81,28 @@ def check_rejections(history: History) -> Iterator[Violation]:
                 yield Violation("invalid request not rejected", request, f"kind={kind}, reply={request.reply}")
 
 
+def has_swap(history: History, start_time: float, end_time: float) -> bool:
+    """Returns whether a swap can have committed in an interval. An attempt with a definite error has not."""
+    for attempts in history.batches[saved_tables.SWAP_WRITER].attempts.values():
+        start_times = [each.start for each in attempts if is_applied(each) or each.reply["error_code"] in (None, UNKNOWN_COMMIT_CODE)]
+        if attempts[0].body.get("is_swap") and start_times and start_times[0] < end_time and start_time < attempts[-1].end:
+            return True
+    return False
+
+
 def is_version_unreadable(history: History, body: model.Row, outcome: Exchange) -> bool:
-    """Returns whether as_of_version may precede a site's recovery or removal, or a swap of the table that it reads."""
+    """Returns whether as_of_version may precede the swap of a table that the query reads, or such a site's recovery or removal."""
     if "as_of_version" not in body:
         return False
-    version_time = body["as_of_version"] / 1e6
-    swaps = [batch for batch in history.by_kind["batch"] if batch.body.get("is_swap") and batch.start < outcome.end]
-    if saved_tables.find_writer(body["sql"]) == saved_tables.SWAP_WRITER and any(version_time < swap.end for swap in swaps):
+    version_time, sql = body["as_of_version"] / 1e6, body["sql"]
+    if saved_tables.find_writer(sql) == saved_tables.SWAP_WRITER and has_swap(history, version_time, outcome.end):
         return True
-    if history.has_site_removal(version_time, outcome.end):
-        return any(table in body["sql"] for table in model.SITE_TABLES)
-    return any(fault.key.startswith("roll_back") for fault in history.find_faults(version_time, outcome.end))
+    if history.has_site_removal(version_time, outcome.end) and can_read_site(sql, model.ADDED_SITE_ID):
+        return True
+    return any(
+        fault.key.startswith("roll_back") and can_read_site(sql, int(fault.node.removeprefix("site-")))
+        for fault in history.find_faults(version_time, outcome.end)
+    )
 
 
 def is_expected_outcome(history: History, body: model.Row, outcome: Exchange, is_cancelled: bool) -> bool:
@@ -222,15 +234,23 @@ def check_lagging_sites(history: History) -> Iterator[Violation]:
             yield Violation("wrong lagging sites", answer.read, f"stale={reply['stale']}, {actual=}, {paused=}")
 
 
+def is_removed_since_outage(history: History, answer: Answer) -> bool:
+    """Returns whether an outage holds the answer at a version that has the added site, which is no longer a member."""
+    version_time, end_time = answer.version / 1e6, answer.read.end
+    site_ids = (0,) if "unavailable_sites" in answer.request else (0, *model.SITE_IDS)
+    return (
+        "as_of_version" not in answer.request
+        and history.has_site_removal(version_time, end_time)
+        and set(model.SITE_IDS) in history.find_memberships(answer.submit_time, end_time)
+        and any(can_read_site(answer.sql, each) and is_site_offline(history, each, answer.submit_time, end_time) for each in site_ids)
+    )
+
+
 def check_exclusions(history: History) -> Iterator[Violation]:
     for answer in history.answers + history.postgres_answers:
         is_requested = "unavailable_sites" in answer.request
         for site_id in answer.excluded_site_ids:
-            # An older answer leaves out a site that has been removed since its version, unless it has returned or the client has fixed that.
-            is_removed = site_id == model.ADDED_SITE_ID and history.has_site_removal(answer.version / 1e6, answer.read.end)
-            is_removed &= set(model.SITE_IDS) in history.find_memberships(answer.submit_time, answer.read.end)
-            has_outage = any(is_site_offline(history, each, answer.submit_time, answer.read.end) for each in (0, *model.SITE_IDS))
-            if is_removed and has_outage and "as_of_version" not in answer.request:
+            if site_id == model.ADDED_SITE_ID and is_removed_since_outage(history, answer):
                 continue
             is_offline = is_site_offline(history, site_id, answer.submit_time, answer.read.end)
             if not is_requested or site_id == 0 or not is_offline:
@@ -251,13 +271,21 @@ def check_batches(history: History) -> Iterator[Violation]:
                     yield Violation("valid request refused", attempt, attempt.reply["message"])
 
 
+def is_login_refused_in_fault(history: History, query: Exchange) -> bool:
+    """Only a coordinator's own restart makes it confirm its log, and only a coordinator's fault costs the majority."""
+    if UNCONFIRMED_LOG_PATTERN.search(query.reply["message"]):
+        return history.has_node_fault(query.node, query.start, query.end)
+    has_fault = any(not fault.node or "coordinator-" in fault.node for fault in history.find_faults(query.start, query.end))
+    return has_fault and bool(NO_MAJORITY_PATTERN.search(query.reply["message"]))
+
+
 def check_denials(history: History) -> Iterator[Violation]:
     """A user's query fails for its rights only if it lacks one, or loses one meanwhile."""
     for query in history.by_kind["role_query"]:
         code = query.reply.get("error_code")
         if "rows" in query.reply or code in RETRYABLE_CODES or is_connection_lost_in_fault(history, query):
             continue
-        if NO_MAJORITY_PATTERN.search(query.reply["message"]) and history.find_faults(query.start, query.end):
+        if is_login_refused_in_fault(history, query):
             continue
         rights = history.find_rights(query.start, query.end)
         sql, message = query.body["sql"], query.reply["message"]

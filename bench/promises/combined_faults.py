@@ -17,6 +17,9 @@ class CombinedFaultInjector(OverlappingFaultInjector, PowerFaultInjector):
             (self._cut_power, ()),
         ]
 
+    def _list_failed_nodes(self, action: Callable[[list[str]], None], names: list[str]) -> list[str]:
+        return self._api.get_names("coordinator") if action == self._cut_coordinator_power else names
+
     def _list_process_faults(self) -> list[Callable[[list[str]], None]]:
         return [self._lose_power, self._pause]
 

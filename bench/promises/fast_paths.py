@@ -24,8 +24,6 @@ REQUIRED_COUNTERS = {
     "materialized-aggregates": 'compute_scanned_rows_total{source="summary"}',
     "kept-results": "compute_result_reads_total",
 }
-# This small data takes these only with SETTINGS.
-TUNED_PATHS = ("materialized-aggregates", "kept-results")
 COUNTER_PATTERN = re.compile(
     r"^carpool_((?:site_scan_inputs|store_\w+|compute_\w+|hub_\w+|columnar_statements|scheduler_\w+)_total\S*) (\S+)$",
     re.MULTILINE,

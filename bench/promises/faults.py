@@ -40,7 +40,12 @@ class FaultInjector:
 
     def _inject_fault(self, action: Callable[[list[str]], None], targets: tuple[str, ...]) -> None:
         names = [self._choose_node(target) for target in targets]
-        self.run_fault(" ".join((action.__name__.lstrip("_"), *targets)), partial(action, names), names)
+        description = " ".join((action.__name__.lstrip("_"), *targets))
+        self.run_fault(description, partial(action, names), self._list_failed_nodes(action, names))
+
+    def _list_failed_nodes(self, action: Callable[[list[str]], None], names: list[str]) -> list[str]:
+        """Returns every node that action makes fail, or an empty list for all. The rules excuse only those nodes."""
+        return names
 
     def _list_faults(self) -> list[Fault]:
         return [

@@ -48,8 +48,7 @@ class Answer:
         """Returns the sites that the query reads whatever the data."""
         site_ids = {0} if any(table in self.sql for table in model.REFERENCE_TABLES) else set()
         if any(table in self.sql for table in model.SITE_TABLES) and not re.search(r"x\.(zone|tier) [=<>]", self.sql):
-            selections = re.findall(r"c\.exchange_id (?:= |IN \()(\d+(?:, \d+)*)", self.sql)
-            selected_ids = {int(text) for selection in selections for text in selection.split(", ")} or set(model.SITE_IDS)
+            selected_ids = find_selected_sites(self.sql) or set(model.SITE_IDS)
             site_ids |= selected_ids.intersection(*(scope.site_ids for scope in self.scopes))
         return site_ids
 
@@ -138,8 +137,12 @@ class History:
         """Returns the additions and removals of the added site that can have taken effect in an interval."""
         return self.find_markers("site_change", start_time, end_time)
 
-    def has_site_removal(self, start_time: float, end_time: float) -> bool:
-        return any(change in self.by_kind["site_change"][1::2] for change in self.find_site_changes(start_time, end_time))
+    def has_site_removal(self, version_time: float, end_time: float) -> bool:
+        """Returns whether the added site can have been a member at version_time, and can have been removed by end_time."""
+        changes, later_changes = self.by_kind["site_change"], self.find_site_changes(version_time, end_time)
+        return any(
+            addition.start < version_time and removal in later_changes for addition, removal in zip(changes[::2], changes[1::2])
+        )
 
     def find_memberships(self, start_time: float, end_time: float) -> list[set[int]]:
         """Returns the sets of sites that the cluster can have had in an interval."""
@@ -169,6 +172,19 @@ class History:
             for sequence in (self.batches[writer].find_sequences(start_time, end_time) if writer else [0])
         ]
         return replace(answer, scopes=tuple(dict.fromkeys(scopes)))
+
+
+def find_selected_sites(sql: str) -> set[int]:
+    """Returns the sites to which a condition restricts the table calls, or an empty set without such a condition."""
+    selections = re.findall(r"c\.exchange_id (?:= |IN \()(\d+(?:, \d+)*)", sql)
+    return {int(text) for selection in selections for text in selection.split(", ")}
+
+
+def can_read_site(sql: str, site_id: int) -> bool:
+    if site_id == 0:
+        return any(table in sql for table in model.REFERENCE_TABLES)
+    scan_count = sum(sql.count(table) for table in model.SITE_TABLES)
+    return scan_count > 1 or (scan_count == 1 and site_id in (find_selected_sites(sql) or {site_id}))
 
 
 def index_first(exchanges: list[Exchange]) -> dict[str, Exchange]:

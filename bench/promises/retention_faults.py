@@ -5,6 +5,7 @@ import os
 import random
 import shutil
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import model
@@ -35,6 +36,10 @@ class RetentionFaultInjector(FaultInjector):
             (self._roll_back, ("store",)),
             (self._roll_back, ("site-0",)),
         ]
+
+    def _list_failed_nodes(self, action: Callable[[list[str]], None], names: list[str]) -> list[str]:
+        affects_other_hubs = not names or action in (self._kill_hubs, self._delete_files)
+        return sorted({*names, *self._hubs}) if affects_other_hubs else names
 
     def _get_retained_directory(self, hub: str) -> Path:
         return Path(self._cluster.get_node(hub)["data_directory"]) / "retained"

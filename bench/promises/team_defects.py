@@ -7,7 +7,7 @@ from dataclasses import replace
 import model
 import roles
 import saved_tables
-from availability_defects import add_fault, remove_faults
+from availability_defects import add_fault, add_statement, remove_faults
 from availability_rules import UNKNOWN_AGE_MS
 from history import Answer, History
 from queries import EXCLUSION_SQL
@@ -137,6 +137,19 @@ def deny_granted_query(_: list[Exchange], history: History) -> None:
     change_all_rights(history, can_log_in=True, is_reader=True)
 
 
+def refuse_login(record: list[Exchange], history: History, failed_node: str, message: str) -> None:
+    add_fault(record, failed_node, history.end_time - 1, history.end_time + 1)
+    add_statement(record, history, "role_query", {"error_code": None, "message": f"FATAL: {message}"})
+
+
+def lose_majority_in_hub_fault(record: list[Exchange], history: History) -> None:
+    refuse_login(record, history, "hub-1", "No majority")
+
+
+def confirm_log_without_restart(record: list[Exchange], history: History) -> None:
+    refuse_login(record, history, "coordinator-2", "Waiting for a hub to confirm that the query log on disk is current")
+
+
 DEFECTS: dict[Callable[[list[Exchange], History], None], str] = {
     exclude_without_request: "site wrongly excluded",
     exclude_healthy_site: "site wrongly excluded",
@@ -156,4 +169,6 @@ DEFECTS: dict[Callable[[list[Exchange], History], None], str] = {
     read_after_revocation: "read without the right",
     read_result_after_revocation: "read without the right",
     deny_granted_query: "valid request refused",
+    lose_majority_in_hub_fault: "valid request refused",
+    confirm_log_without_restart: "valid request refused",
 }

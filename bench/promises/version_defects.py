@@ -5,6 +5,7 @@ from collections.abc import Callable
 import model
 import saved_tables
 from history import Answer, History
+from queries import EVENT_SQL
 from record import STALE_CODE, Exchange
 from team_defects import WRITER, list_answers, list_saved_dumps
 
@@ -31,6 +32,23 @@ def show_present_rows_in_the_past(_: list[Exchange], history: History) -> None:
 def refuse_past_version(record: list[Exchange], history: History) -> None:
     record[:] = [each for each in record if not each.key.startswith("roll_back") and each.kind != "site_change"]
     list_saved_dumps(history, is_past=True)[0].read.reply |= {"state": "failed", "error": {"code": STALE_CODE}}
+
+
+def refuse_past_version_of_other_source(record: list[Exchange], history: History) -> None:
+    """A site has been recovered since, but the query reads only a saved table."""
+    refuse_past_version(record, history)
+    end_time = list_saved_dumps(history, is_past=True)[0].read.end
+    record[:] = [each for each in record if each.kind not in ("fault", "recovery")]
+    record += [Exchange("fault", "site-1", "roll_back store", start=0), Exchange("recovery", end=end_time)]
+
+
+def refuse_version_from_before_addition(record: list[Exchange], history: History) -> None:
+    """A site has been both added and removed since, so the version does not have it."""
+    answer = next(each for each in history.answers if "as_of_version" in each.request and each.sql == EVENT_SQL)
+    record[:] = [each for each in record if each.kind not in ("fault", "recovery", "site_change")]
+    for change_time in (answer.version / 1e6 + 0.1, answer.version / 1e6 + 0.15):
+        record += [Exchange(kind, start=change_time, end=change_time) for kind in ("fault", "site_change", "recovery")]
+    answer.read.reply |= {"state": "failed", "error": {"code": STALE_CODE}}
 
 
 def read_table_from_before_swap(_: list[Exchange], history: History) -> None:
@@ -69,6 +87,8 @@ DEFECTS: dict[Callable[[list[Exchange], History], None], str] = {
     backdate_saved_commit: "wrong answer",
     show_present_rows_in_the_past: "wrong answer",
     refuse_past_version: "unexpected outcome",
+    refuse_past_version_of_other_source: "unexpected outcome",
+    refuse_version_from_before_addition: "unexpected outcome",
     read_table_from_before_swap: "wrong answer",
     read_swapped_columns_by_position: "wrong answer",
     omit_added_site: "wrong answer",
