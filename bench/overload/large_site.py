@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Generates and imports one large store, restarts it, and replays the dashboards workload on an empty hub while it commits.
 
-It then empties the hub and restarts the store again, and times the roll-ups of a cold burst of --burst-size queries.
+It then times the roll-ups of a cold burst of --burst-size queries on an empty hub: at the running store, and after its restart.
 Each step is skipped if an earlier run has left its output in --data or --directory. The store's generated files are
 deleted once they are imported. The site has its default limits: a heap of 1 GiB, and 2 GiB for DuckDB.
 """
@@ -85,11 +85,15 @@ def is_idle(cluster: LocalCluster, name: str) -> bool:
     return cluster.get_cpu_seconds(name) - cpu_before_s < 0.15
 
 
-def restart_cold_nodes(cluster: LocalCluster, arguments: argparse.Namespace) -> float:
-    """Gives the hub an empty disk, and the site none of its files in memory. Returns the monotonic time of the site's start."""
+def restart_empty_hub(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
     cluster.kill(HUB)
     shutil.rmtree(get_data_directory(cluster, HUB) / "retained", ignore_errors=True)
     start_node(cluster, HUB, arguments.hub_cpus, HUB_VARIABLES)
+
+
+def restart_cold_nodes(cluster: LocalCluster, arguments: argparse.Namespace) -> float:
+    """Gives the hub an empty disk, and the site none of its files in memory. Returns the monotonic time of the site's start."""
+    restart_empty_hub(cluster, arguments)
     cluster.kill(SITE)
     evict_page_cache(get_data_directory(cluster, SITE))
     start = time.monotonic()
@@ -155,9 +159,8 @@ def replay_dashboards(cluster: LocalCluster, arguments: argparse.Namespace) -> N
     )
 
 
-def replay_rollup_burst(cluster: LocalCluster, arguments: argparse.Namespace) -> None:
-    restart_cold_nodes(cluster, arguments)
-    seed_option = f"--seed={arguments.burst_seed}"
+def replay_rollup_burst(cluster: LocalCluster, arguments: argparse.Namespace, label: str, seed: int) -> None:
+    seed_option = f"--seed={seed}"
     header, *queries = cluster.generate_trace("--workload=cold-burst", f"--burst-size={arguments.burst_size}", seed_option)
     entries = [header, *(query for query in queries if query["class"] == "roll-up")]
     trace_file = cluster.directory / "roll-ups.jsonl"
@@ -168,7 +171,7 @@ def replay_rollup_burst(cluster: LocalCluster, arguments: argparse.Namespace) ->
     cluster.require(is_correct, "no violation in the burst")
     cluster.require(report["answer_count"] == report["query_count"], "no failed or refused query in the burst")
     print_figures(
-        "roll-ups",
+        label,
         answered=f"{report['answer_count']}/{report['query_count']}",
         stale=report["stale_count"],
         wait_ms=report["waits_ms"]["all"],
@@ -190,7 +193,7 @@ def main() -> int:
     parser.add_argument("--duration", type=int, default=3600, help="the seconds of the trace")
     parser.add_argument("--speed", type=float, default=1)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--burst-size", type=int, default=2000, help="0 skips the last burst")
+    parser.add_argument("--burst-size", type=int, default=2000, help="0 skips the last two bursts")
     parser.add_argument("--burst-seed", type=int, default=2)
     parser.add_argument("--sample", type=float, default=0.02, help="the share of answers to compare with the oracle")
     parser.add_argument("--max-rows", type=int, default=130_000_000, help="the oracle's row budget")
@@ -205,7 +208,10 @@ def main() -> int:
         restart_nodes(cluster, arguments)
         replay_dashboards(cluster, arguments)
         if arguments.burst_size:
-            replay_rollup_burst(cluster, arguments)
+            restart_empty_hub(cluster, arguments)
+            replay_rollup_burst(cluster, arguments, "roll-ups", arguments.burst_seed)
+            restart_cold_nodes(cluster, arguments)
+            replay_rollup_burst(cluster, arguments, "roll-ups after a restart", arguments.burst_seed + 1)
     finally:
         if cluster.cluster_file.exists():
             cluster.run_command("down")

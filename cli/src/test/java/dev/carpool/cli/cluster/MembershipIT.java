@@ -25,6 +25,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The life of a cluster of real processes, in which a site, a hub and the leader are replaced while clients query it. */
@@ -35,7 +36,7 @@ class MembershipIT {
     private final Collection<JsonNode> answers = new ConcurrentLinkedQueue<>();
 
     @Test
-    void everyAnswerCoversTheSitesOfItsVersion(@TempDir Path directory) throws Exception {
+    void everyAnswerCoversTheSitesOfItsVersion(@TempDir Path directory) throws Throwable {
         try (TestingCluster testing = new TestingCluster(directory);
                 ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             testing.start(1, 2, 1, 2);
@@ -44,9 +45,13 @@ class MembershipIT {
                     .toList();
             try {
                 replaceSite(testing);
-                assertThat(testing.membership.addMachine(Role.HUB)).isEqualTo("hub-3");
-                assertThatThrownBy(() -> keepOnlyLastHub(testing)).hasMessageContaining("results have no copy");
-                testing.membership.removeNode("hub-1");
+                assertKeepsResult(testing, "coordinator-1", () -> {
+                    assertThat(testing.membership.addMachine(Role.HUB)).isEqualTo("hub-3");
+                    assertThatThrownBy(() -> keepOnlyLastHub(testing)).hasMessageContaining("results have no copy");
+                    testing.membership.removeNode("hub-1");
+                    testing.membership.removeNode("hub-2");
+                });
+                assertThat(testing.membership.addMachine(Role.HUB)).isEqualTo("hub-4");
                 assertThat(testing.membership.addMachine(Role.COORDINATOR)).isEqualTo("coordinator-2");
                 testing.membership.removeNode("coordinator-1");
                 assertThat(testing.querySum()).isEqualTo(5);
@@ -56,20 +61,12 @@ class MembershipIT {
             for (Future<Boolean> client : clients) {
                 client.get();
             }
-            ClusterFile.Node coordinator = testing.cluster.readClusterFile().getNode("coordinator-2");
-            String resultPath = "/v1/queries/"
-                    + testing.send(coordinator, "/v1/queries", Map.of("sql", "SELECT random(), sum(amount) FROM sales"))
-                            .path("query_id")
-                            .asText()
-                    + "?wait_ms=60000";
-            JsonNode randomRows = testing.send(coordinator, resultPath, null).get("rows");
-            for (String hub : List.of("hub-2", "hub-3")) {
-                testing.killNodeAndDeleteData(hub);
-                testing.cluster.startNode(hub);
-            }
-            assertThat(testing.send(coordinator, resultPath, null).get("rows"))
-                    .isNotNull()
-                    .isEqualTo(randomRows);
+            assertKeepsResult(testing, "coordinator-2", () -> {
+                for (String hub : List.of("hub-3", "hub-4")) {
+                    testing.killNodeAndDeleteData(hub);
+                    testing.cluster.startNode(hub);
+                }
+            });
             assertThat(testing.querySum()).isEqualTo(5);
 
             testing.cluster.stop();
@@ -110,6 +107,23 @@ class MembershipIT {
                 assertThat(client.getMembership().voters()).hasSize(2);
             }
         }
+    }
+
+    /** The result has a random value, so only a copy can give it again after {@code change}. */
+    private static void assertKeepsResult(TestingCluster testing, String coordinatorName, Executable change)
+            throws Throwable {
+        ClusterFile.Node coordinator = testing.cluster.readClusterFile().getNode(coordinatorName);
+        String resultPath = "/v1/queries/"
+                + testing.send(coordinator, "/v1/queries", Map.of("sql", "SELECT random(), sum(amount) FROM sales"))
+                        .path("query_id")
+                        .asText()
+                + "?wait_ms=60000";
+        JsonNode randomRows = testing.send(coordinator, resultPath, null).get("rows");
+        assertThat(randomRows).hasSize(1);
+
+        change.execute();
+
+        assertThat(testing.send(coordinator, resultPath, null).get("rows")).isEqualTo(randomRows);
     }
 
     private static void keepOnlyLastHub(TestingCluster testing) throws Exception {

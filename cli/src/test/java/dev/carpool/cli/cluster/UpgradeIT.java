@@ -21,6 +21,7 @@ import java.nio.file.attribute.FileTime;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -40,6 +41,7 @@ class UpgradeIT {
     private static final List<String> NODE_NAMES = List.of("coordinator-1", "hub-1", "site-0", "site-1", "site-2");
 
     private static final int MAX_RUNNING_QUERY_ATTEMPT_COUNT = 4;
+    private static final Duration RECOVERED_QUERY_TIMEOUT = Duration.ofSeconds(8);
 
     private static FileLock portLock;
 
@@ -208,12 +210,13 @@ class UpgradeIT {
 
     /**
      * Query 10 was running at the kill. The archive is older than any timeout, so the query has only 8 s, which a busy machine
-     * can exceed. The archive is then extracted again.
+     * can exceed. The archive is extracted again only after that timeout, and only if the query has had all of those 8 s.
      */
     @ParameterizedTest
     @CsvSource({"4b4bc3cf", "4b4bc3cf-entries"})
     void answersTheQueryThatWasRunning(String release, @TempDir Path parentDirectory) throws Exception {
         JsonNode outcome;
+        boolean hasTimedOut;
         int attemptCount = 0;
         do {
             directory = Files.createDirectory(parentDirectory.resolve("attempt-" + attemptCount));
@@ -223,11 +226,13 @@ class UpgradeIT {
                 chain.cluster.startNodes(nodes.nodes().stream()
                         .filter(node -> !node.name().equals("coordinator-1"))
                         .toList());
+                long startNanos = System.nanoTime();
                 chain.cluster.startNodes(nodes.nodes());
                 outcome = chain.send(nodes.getNode("coordinator-1"), "/v1/queries/10?wait_ms=60000", null);
+                hasTimedOut = outcome.at("/error/message").asText().contains("timeout_ms=")
+                        && System.nanoTime() - startNanos >= RECOVERED_QUERY_TIMEOUT.toNanos();
             }
-        } while (++attemptCount < MAX_RUNNING_QUERY_ATTEMPT_COUNT
-                && outcome.at("/error/message").asText().contains("timeout"));
+        } while (hasTimedOut && ++attemptCount < MAX_RUNNING_QUERY_ATTEMPT_COUNT);
 
         assertThat(outcome.path("rows")).as(outcome.toString()).hasToString("[[\"35.50\"]]");
     }

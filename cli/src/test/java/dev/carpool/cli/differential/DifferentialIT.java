@@ -42,6 +42,9 @@ class DifferentialIT {
     private static final int BATCH_SIZE = Integer.getInteger("carpool.batchSize", 40);
     private static final String SETTING_PREFIX = "carpool.set.";
     private static final int COMMITS_PER_ROUND = 8;
+    private static final Map<String, String> FORCED_AGGREGATES = Map.of("hub.aggregate_repeat_count", "2000000");
+    private static final Map<String, String> FORCED_STEPS =
+            Map.of("planner.min_reduction_bytes", "-1", "hub.min_partitioned_cells", "0");
 
     enum Retained {
         AGGREGATES,
@@ -77,6 +80,21 @@ class DifferentialIT {
                 if (retained == Retained.COLUMNS) {
                     checkHubRestart(cluster);
                 }
+            }
+        }
+    }
+
+    /** They are the cluster's first queries, so each form's own transfers decide what the hubs retain. */
+    @ParameterizedTest
+    @CsvSource({"never, false", "always, false", "adaptive, true"})
+    void answersSpecializedQueriesOnAColdCluster(String materialization, boolean forcesSteps) throws Exception {
+        TestingGrammar grammar = new TestingGrammar("bodega.txt", random);
+        Map<String, String> settings = new TreeMap<>(forcesSteps ? FORCED_STEPS : FORCED_AGGREGATES);
+        settings.put("retention.materialization", materialization);
+        try (TestingDatabases databases = TestingBodega.start()) {
+            databases.executeOnPostgres(TestingGrammar.readResource("dense-rows.sql"));
+            try (TestingMirroredCluster cluster = startCluster(databases, SharingMode.FULL, settings)) {
+                runSpecializedRounds(cluster, grammar, 2);
             }
         }
     }
@@ -118,8 +136,7 @@ class DifferentialIT {
         TestingGrammar grammar = new TestingGrammar("bodega.txt", random);
         try (TestingDatabases databases = TestingBodega.start()) {
             databases.executeOnPostgres(TestingGrammar.readResource("dense-rows.sql"));
-            try (TestingMirroredCluster cluster = startCluster(
-                    databases, mode, Map.of("planner.min_reduction_bytes", "-1", "hub.min_partitioned_cells", "0"))) {
+            try (TestingMirroredCluster cluster = startCluster(databases, mode, FORCED_STEPS)) {
                 int roundCount = mode == SharingMode.FULL ? ROUND_COUNT : 1;
                 runRounds(cluster, grammar, List.of(), () -> grammar.generateSql("expensive_query"), roundCount);
                 assertThat(cluster.readUsedPaths())
@@ -219,14 +236,9 @@ class DifferentialIT {
 
     private TestingMirroredCluster startRetainingCluster(TestingDatabases databases, Retained retained)
             throws Exception {
-        return startCluster(
-                databases,
-                SharingMode.FULL,
-                Map.of(
-                        "retention.materialization",
-                        retained == Retained.COLUMNS ? "always" : "never",
-                        "hub.aggregate_repeat_count",
-                        "2000000"));
+        Map<String, String> settings = new TreeMap<>(FORCED_AGGREGATES);
+        settings.put("retention.materialization", retained == Retained.COLUMNS ? "always" : "never");
+        return startCluster(databases, SharingMode.FULL, settings);
     }
 
     private static void assertRetainedPaths(TestingMirroredCluster cluster, Retained retained) throws Exception {
@@ -269,7 +281,8 @@ class DifferentialIT {
         List<String> forms =
                 new TestingGrammar("bodega.txt", new Random(SEED)).generateEachAlternative("specialized_query");
         List<String> earlier = cluster.listSubmittedQueries();
-        runRounds(cluster, grammar, forms, () -> earlier.get(random.nextInt(earlier.size())), roundCount);
+        List<String> repeated = earlier.isEmpty() ? forms : earlier;
+        runRounds(cluster, grammar, forms, () -> repeated.get(random.nextInt(repeated.size())), roundCount);
     }
 
     private void checkBodega(SharingMode mode, int roundCount) throws Exception {

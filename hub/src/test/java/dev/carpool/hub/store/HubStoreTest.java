@@ -122,8 +122,8 @@ class HubStoreTest {
 
         assertThat(hub.store.getSites().getSite(1).store().getState()).isSameAs(state);
         assertThat(hub.store.getRetained()).isEqualTo(retained);
-        // Each site only confirms the version, which gives its age.
-        assertThat(hub.gateway.advances).isNotEmpty().allMatch(Map::isEmpty);
+        // Each site confirms the version once for each of the three reads, which gives its age, and sends no change.
+        assertThat(hub.gateway.advances).hasSize(3 * (int) SITES.getSize()).allMatch(Map::isEmpty);
         assertThat(hub.gateway.columnRequests).isEmpty();
     }
 
