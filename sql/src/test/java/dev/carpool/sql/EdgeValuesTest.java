@@ -13,6 +13,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Compares random subqueries, windows and aggregates over {@link TestingEdgeValues} with PostgreSQL. The properties
@@ -57,6 +58,33 @@ class EdgeValuesTest {
                 .withFailMessage(() -> "%s has %d differences:%n%s"
                         .formatted(ruleName, differences.size(), String.join("\n", differences)))
                 .isEmpty();
+    }
+
+    /** DuckDB sorts all rows for a limit above 5,000. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id, f FROM facts ORDER BY id LIMIT 5000",
+                "SELECT id, f FROM facts ORDER BY id LIMIT 5001",
+                "SELECT id, f FROM facts ORDER BY f, id",
+                "SELECT id, f::text FROM (SELECT id, f FROM notes UNION ALL SELECT -id - 1, f FROM facts ORDER BY f, id LIMIT 5001) t",
+                "SELECT n.id, l.id, l.f FROM notes n, LATERAL (SELECT id, f FROM facts x WHERE x.id > n.id ORDER BY f, id LIMIT 25) l"
+            })
+    void sortKeepsTheSignOfZero(String sql) {
+        assertThat(databases.queryPostgres("SELECT id FROM facts WHERE f::text = '-0'"))
+                .isNotEmpty();
+        databases.assertSameRows(sql);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id, s, count(*) FROM facts GROUP BY id",
+                "SELECT n.id, n.s, n.s ->> 'a', sum(f.v) FROM notes n JOIN facts f USING (k) GROUP BY n.id",
+                "SELECT id, s, k, count(*) FROM facts GROUP BY site_id, id, ROLLUP (k)"
+            })
+    void groupedKeyDeterminesAJsonColumn(String sql) {
+        databases.assertSameRows(sql);
     }
 
     private static Optional<String> findDifference(String sql) {

@@ -13,6 +13,8 @@ import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expression.Literal;
 import dev.carpool.sql.function.AggregateExpander;
 import dev.carpool.sql.function.Casts;
+import dev.carpool.sql.function.Comparisons;
+import dev.carpool.sql.function.ExpressionFactory;
 import dev.carpool.sql.function.TableFunctions;
 import dev.carpool.sql.parser.Node;
 import dev.carpool.sql.plan.Relation;
@@ -211,7 +213,11 @@ final class Aggregation {
 
     private Expression mapField(Field field) {
         if (!keyIndexes.containsKey(new Key(field.value())) && isDeterminedByKeys(field)) {
-            int index = addKey(new Key(field.value()));
+            // json has no equality, but PostgreSQL needs none for a column that the keys determine.
+            Expression value = field.value();
+            int index = builder.addKey(
+                    Comparisons.isComparable(value.type()) ? value : ExpressionFactory.cast(value, SqlType.TEXT));
+            keyIndexes.put(new Key(value), index);
             groupingSets.forEach(set -> set.add(index));
             queries.getTables()
                     .findSiteLocalKey(field.primaryKey())

@@ -101,8 +101,12 @@ public final class Comparisons {
         return call("$sort_key", value);
     }
 
+    public static boolean isComparable(SqlType type) {
+        return !Objects.equals(type.encodedType(), SqlType.JSON.encodedType());
+    }
+
     static void checkComparable(SqlType type) {
-        if (Objects.equals(type.encodedType(), SqlType.JSON.encodedType())) {
+        if (!isComparable(type)) {
             throw fail(
                     UNDEFINED_FUNCTION,
                     "could not identify an equality or ordering operator for type %s",

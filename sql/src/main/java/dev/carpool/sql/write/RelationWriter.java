@@ -378,7 +378,11 @@ public final class RelationWriter {
     }
 
     private String toOrderSql(List<SortKey> keys, FromClause fromClause) {
-        return keys.isEmpty() ? "" : " ORDER BY " + AggregateFunctions.toOrderSql(keys, fromClause::toSql);
+        return keys.isEmpty()
+                ? ""
+                : " ORDER BY "
+                        + AggregateFunctions.toOrderSql(
+                                keys, value -> value.type().toSortKeySql(fromClause.toSql(value)));
     }
 
     private String toSql(Expression expression, Function<Lookup, String> lookupSql) {
