@@ -274,10 +274,13 @@ public final class VersionedTable {
     }
 
     private boolean hasManyWideRows(Connection connection, String relationSql) throws SQLException {
-        String widthSql = schema.columns().stream()
+        List<ColumnSchema> textColumns = schema.columns().stream()
                 .filter(column -> column.type().getDuckDbType().equals("VARCHAR"))
+                .toList();
+        int fixedByteCount = Long.BYTES * (schema.columns().size() - textColumns.size());
+        String widthSql = textColumns.stream()
                 .map(column -> " + coalesce(strlen(%s), 0)".formatted(quoteIdentifier(column.name())))
-                .collect(Collectors.joining("", "0", ""));
+                .collect(Collectors.joining("", Integer.toString(fixedByteCount), ""));
         String sql = "SELECT sum(width) FROM (SELECT %s AS width FROM %s) WHERE width > %d"
                 .formatted(widthSql, relationSql, MAX_NARROW_ROW_BYTES);
         return Database.query(connection, sql, row -> row.getLong(1)).getFirst() > MAX_SORTED_WIDE_BYTES;

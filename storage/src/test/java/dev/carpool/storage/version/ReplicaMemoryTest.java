@@ -12,6 +12,8 @@ import dev.carpool.storage.version.Change.Operation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -158,6 +160,24 @@ class ReplicaMemoryTest {
 
         assertThat(queryValue("count(*) || '/' || sum(id)", "true", store.getLatestCommitVersion()))
                 .isEqualTo("1000000/499999500000");
+    }
+
+    /** Sorting 122,880 of these rows takes more than the 494 MiB of the smallest site. */
+    @Test
+    void sortsNoLargeRunOfManyFixedWidthColumns() throws SQLException {
+        List<String> names =
+                IntStream.range(0, 120).mapToObj(index -> "c" + index).toList();
+        openStore("CREATE TABLE t (site_id int, id int PRIMARY KEY, %s bigint)"
+                .formatted(String.join(" bigint, ", names)));
+        VersionedTable table = new VersionedTable(store.getCatalog().getTable("t"));
+        String relationSql = "(SELECT -range AS id FROM range(%d))";
+
+        try (Connection connection = database.openConnection()) {
+            assertThat(table.getInitialOrderSql(connection, relationSql.formatted(1000)))
+                    .contains("ORDER BY");
+            assertThat(table.getInitialOrderSql(connection, relationSql.formatted(122_880)))
+                    .isEmpty();
+        }
     }
 
     @Test
