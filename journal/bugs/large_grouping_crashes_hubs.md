@@ -1,8 +1,24 @@
-# A search for duplicate texts ends both hubs
+# A search for duplicate texts ended both hubs
 
-**Found by:** testing of [the hubs' memory limits](large_transfers_exhaust_hub_heaps.md). **It is open, and has no test.**
+**Found by:** testing of [the hubs' memory limits](large_transfers_exhaust_hub_heaps.md).
 
-**Symptom:** Two stores have 110,000 random texts of 2,000 characters each, and two hubs have 512 MiB. `count(DISTINCT note)` gets 54000, as intended.
-A `GROUP BY note HAVING count(*) > 1` then ends both hubs with `OutOfMemoryError`, in 3 of 3 runs.
+**Symptom:** Two stores have 110,000 random texts of 2,000 characters each, and two hubs have 512 MiB. A `count(DISTINCT note)` or a `GROUP BY note` ended both hubs with `OutOfMemoryError`.
 
-**What failed on the way:** One budget for the chunks of all steps did not prevent it. No heap dump was taken. Downloads, copies of columns and `GroupEstimator`'s dictionaries are outside that budget.
+**Cause:** The heap dumps had no chunks of a result at all. One store's aggregate of 142 MiB was on the heap several times, outside every budget.
+
+| Holder | MiB | Fix |
+| --- | --- | --- |
+| A download, and then its chunks | 142 each | Above a sixteenth of the heap, `SpillBuffer` holds it in a file, and one chunk is copied at a time. |
+| The pages of its segment, and then the segment | 142 each | The same. |
+| The message that copies the segment to the standby | 142 at the sender, 284 at the receiver | A segment above 8 MiB is copied in parts. |
+| Jackson's cached serializer, which keeps the attributes of its first call, and so that message | 142, for good | `MessageCodec` empties the attribute. |
+| Copies of one block's text | 23 each | A block ends once its text exceeds 1/64 of the heap. |
+
+The two queries now get 54000, as documented. A dozen at once on 100 MB each all get their answers, and a dozen on up to 330 MB each get an answer or 54000.
+
+**What failed on the way:** One budget for the chunks of all steps, which was built without a heap dump. Counting the transfers in it was rejected, since it would refuse queries whose results fit.
+
+**Cost:** A transfer above a sixteenth of the heap is written up to three more times, and fails with 53100 on a full disk. Its files take disk space until a garbage collection.
+A hub below 1 GiB has smaller blocks of long texts. The chunks of results still cannot spill.
+
+**Test:** `SegmentSpillTest`, `MessageCodecTest`, `TransferTest.largeDownloadStaysOutsideTheHeap` and `StandbyTest.segmentAboveThePageSizeIsCopiedInPartsToAFile` each failed without their fix.

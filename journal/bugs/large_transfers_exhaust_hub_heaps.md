@@ -19,8 +19,7 @@
 The reproduction now passes, with 16 processors and a heap of 512 MiB at each hub. Its dashboards timed out while the corrections ran, and the last query took 50 s:
 the 16 nodes shared six cores at a load average of 200, and the hubs' workers were idle while they waited for the sites.
 
-**Still open:** On 600 MB of distinct texts, each of six heavy queries alone now gets an answer or an error from hubs of 512 MiB. Twelve at once, each on a sixth or a quarter of the rows, still ended one.
-Its heap had 247 MiB of chunks, 119 in partly used regions, and over 60 of dictionaries, most of them from `GroupEstimator`'s samples, which no pool counts. Half of the heap in regions as the budget, and a spill of chunks, have not been tried. No test shows this.
+Twelve heavy queries at once, on 600 MB of distinct texts, still ended a hub, until [large transfers and segments left the heap](large_grouping_crashes_hubs.md).
 
 **What failed on the way:** Limiting only the partitioner moved the failure to the transfers. Fewer workers alone (0f24a37c) ended a hub sooner, after 8 to 14 corrections instead of 38 to 40, because more transfers then waited with their models.
 A worker cannot wait for a fragment's memory, since the holder's other tasks may be queued behind it. A second attempt first reserved the whole of a small pool, which serialized all scans, and now takes half.

@@ -33,6 +33,7 @@ import dev.carpool.protocol.HubCopies;
 import dev.carpool.protocol.StopAnnouncer;
 import dev.carpool.sql.function.PostgresFunctions;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.SpillBuffer;
 import dev.carpool.transport.http.HttpServer;
 import dev.carpool.transport.http.Routes;
 import dev.carpool.transport.rpc.RpcHandlers;
@@ -47,6 +48,8 @@ import java.util.function.Supplier;
 
 /** A running hub: it receives transfers from sites, retains them, runs residual queries and stores their results. */
 public final class HubNode implements Node {
+    /** A download or a segment above this fraction of the heap is held in a file. */
+    private static final int SPILL_THRESHOLD_DIVISOR = 16;
 
     private final ComponentStack components = new ComponentStack();
 
@@ -92,6 +95,9 @@ public final class HubNode implements Node {
         Routes routes = new Routes().addMetrics();
         ProcessFile processFile = components.push(ProcessFile.open());
         Settings settings = config.settings();
+        SpillBuffer.setOptions(new SpillBuffer.Options(
+                config.dataDirectory(), Runtime.getRuntime().maxMemory() / SPILL_THRESHOLD_DIVISOR));
+        components.push(() -> SpillBuffer.setOptions(SpillBuffer.Options.DISABLED));
         long threadCount = settings.get(HubComputeSettings.HUB_THREADS);
         DatabaseMemory databaseMemory = DatabaseMemory.from(settings);
         Database database = openDatabase(

@@ -4,9 +4,12 @@ import static dev.carpool.transport.protocol.SiteReply.SEGMENT_BYTES;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.storage.SpillBuffer;
 import dev.carpool.transport.protocol.LinkProtocol;
+import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The received segments of one attempt of a spooled payload, and the cursor of the next segment to request. */
 final class Download {
@@ -14,7 +17,7 @@ final class Download {
     private final int byteCount;
     private final int segmentCount;
     private final BitSet receivedSegments = new BitSet();
-    private byte[] payload = new byte[0];
+    private @Nullable SpillBuffer payload;
     private int cursor;
 
     Download(long attemptId, long byteCount) {
@@ -51,17 +54,17 @@ final class Download {
     }
 
     /** Stores a segment, and returns the payload if it is complete now. */
-    Optional<byte[]> addSegment(int index, byte[] segment) {
+    Optional<MemorySegment> addSegment(int index, byte[] segment) {
         if (segment.length != getSegmentLength(index)) {
             throw new CarpoolException(
                     ErrorCode.PROTOCOL_VIOLATION,
                     "Segment %d has length=%d, expected %d".formatted(index, segment.length, getSegmentLength(index)));
         }
-        if (payload.length == 0) {
-            payload = new byte[byteCount];
+        if (payload == null) {
+            payload = new SpillBuffer(byteCount);
         }
-        System.arraycopy(segment, 0, payload, index * SEGMENT_BYTES, segment.length);
+        payload.writeBytes((long) index * SEGMENT_BYTES, MemorySegment.ofArray(segment));
         receivedSegments.set(index);
-        return receivedSegments.nextClearBit(0) == segmentCount ? Optional.of(payload) : Optional.empty();
+        return receivedSegments.nextClearBit(0) == segmentCount ? Optional.of(payload.finishBytes()) : Optional.empty();
     }
 }

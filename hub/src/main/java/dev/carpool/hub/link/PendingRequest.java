@@ -7,6 +7,10 @@ import dev.carpool.transport.protocol.SiteReply;
 import dev.carpool.transport.protocol.SiteRequest;
 import dev.carpool.transport.protocol.SiteRequest.Advance;
 import dev.carpool.transport.protocol.SiteRequest.Fetch;
+import dev.carpool.transport.protocol.WireReader;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -34,12 +38,23 @@ final class PendingRequest {
      * @param sentAtNanos an instant before the site started to compute it
      * @param changeStream the stream to which it belongs, if any
      */
-    @SuppressWarnings("ArrayRecordComponent") // Never modified, and never compared by content.
     record Response(
             long incarnation,
             long sentAtNanos,
-            byte[] payload,
-            @Nullable ChangeStreamReader changeStream) {}
+            MemorySegment bytes,
+            @Nullable ChangeStreamReader changeStream) {
+        /** Copies a spilled payload to the heap. */
+        byte[] payload() {
+            return bytes.heapBase().orElse(null) instanceof byte[] array ? array : bytes.toArray(ValueLayout.JAVA_BYTE);
+        }
+
+        /** Returns the chunks of a transfer. Those of a spilled payload are copied to the heap at each access. */
+        List<byte[]> readChunks() {
+            return bytes.isMapped()
+                    ? new SpilledChunks(bytes)
+                    : new WireReader(payload()).readRemaining(WireReader::readBytes);
+        }
+    }
 
     PendingRequest(SiteRequest request, LongPredicate shouldDownload) {
         this.shouldDownload = shouldDownload;
@@ -138,7 +153,7 @@ final class PendingRequest {
     }
 
     /** Completes on another thread, so that no callback runs under the channel's lock. */
-    void complete(long incarnation, byte[] payload) {
+    void complete(long incarnation, MemorySegment payload) {
         Response result = new Response(incarnation, sentAtNanos, payload, changeStream);
         Thread.startVirtualThread(() -> response.complete(result));
     }

@@ -20,7 +20,6 @@ import dev.carpool.transport.protocol.ReferenceProjection;
 import dev.carpool.transport.protocol.SiteRequest;
 import dev.carpool.transport.protocol.TransferKey;
 import dev.carpool.transport.protocol.TransferKey.ReferenceStamp;
-import dev.carpool.transport.protocol.WireReader;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -260,7 +259,6 @@ final class RemoteSiteGateway implements SiteGateway {
     }
 
     private static Transfer decodeTransfer(PendingRequest.Response response) {
-        return new Transfer(
-                response.incarnation(), new WireReader(response.payload()).readRemaining(WireReader::readBytes));
+        return new Transfer(response.incarnation(), response.readChunks());
     }
 }

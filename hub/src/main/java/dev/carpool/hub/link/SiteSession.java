@@ -13,6 +13,7 @@ import dev.carpool.transport.rpc.CallOptions;
 import dev.carpool.transport.rpc.Empty;
 import dev.carpool.transport.rpc.Priority;
 import dev.carpool.transport.rpc.RpcConnection;
+import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -138,7 +139,7 @@ final class SiteSession {
                     pending.getOwner().transferMeter().addSiteCpuMicros(1000 * time.cpuMs());
                 case SiteReply.Inline inline -> {
                     pending.getOwner().transferMeter().addLinkBytes(inline.payload().length);
-                    completeRequest(pending, inline.payload());
+                    completeRequest(pending, MemorySegment.ofArray(inline.payload()));
                 }
                 case SiteReply.Spooled spooled -> startDownloadIfApproved(pending, spooled);
                 case SiteReply.Failed failed -> {
@@ -254,9 +255,9 @@ final class SiteSession {
         }
     }
 
-    private void completeRequest(PendingRequest pending, byte[] payload) {
+    private void completeRequest(PendingRequest pending, MemorySegment payload) {
         removeRequest(pending);
-        LinkMeter.addReply(pending.getRequest(), payload.length);
+        LinkMeter.addReply(pending.getRequest(), payload.byteSize());
         pending.complete(incarnation, payload);
     }
 

@@ -8,6 +8,7 @@ import dev.carpool.hub.store.StandbyProtocol.Listing;
 import dev.carpool.hub.store.StandbyProtocol.ManifestRequest;
 import dev.carpool.hub.store.StandbyProtocol.SegmentPage;
 import dev.carpool.hub.store.StandbyProtocol.SegmentRequest;
+import dev.carpool.storage.SpillBuffer;
 import dev.carpool.storage.segment.Segment;
 import dev.carpool.transport.rpc.RpcCaller;
 import java.lang.foreign.MemorySegment;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -180,26 +182,45 @@ final class StandbyCopier {
         List<Long> remainingIds =
                 ids.stream().filter(id -> !segments.containsKey(id)).distinct().toList();
         while (!remainingIds.isEmpty()) {
-            SegmentPage page = WorkerPool.await(peer.get()
-                    .call(
-                            StandbyProtocol.READ_SEGMENTS,
-                            new SegmentRequest(site.store().siteId, remainingIds),
-                            PAGE_TIMEOUT));
-            List<Segment> copied = page.segments().stream()
-                    .map(MemorySegment::ofArray)
-                    .map(Segment::open)
-                    .toList();
-            copied.forEach(segment -> segments.put(segment.getId(), segment));
-            if (!copiedSites.contains(site.store().siteId)) {
-                long byteCount = page.segments().stream()
-                        .mapToLong(bytes -> bytes.length)
-                        .sum();
-                LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(byteCount) / fillBytesPerSecond);
+            SegmentPage page = readPage(site, remainingIds, 0);
+            List<MemorySegment> contents =
+                    page.segments().stream().map(MemorySegment::ofArray).toList();
+            if (page.dividedBytes() > 0) {
+                contents = readDividedSegment(site, remainingIds.getFirst(), page).stream()
+                        .toList();
             }
+            List<Segment> copied = contents.stream().map(Segment::open).toList();
+            copied.forEach(segment -> segments.put(segment.getId(), segment));
             remainingIds = remainingIds.subList(page.idCount(), remainingIds.size());
             if (!remainingIds.isEmpty()) {
                 site.files().writeSegments(copied);
             }
         }
+    }
+
+    /** Returns nothing if the peer drops the segment before its last part. */
+    private Optional<MemorySegment> readDividedSegment(RetainedSite site, long id, SegmentPage firstPage) {
+        SpillBuffer buffer = new SpillBuffer(firstPage.dividedBytes());
+        long offset = 0;
+        for (SegmentPage page = firstPage; page.dividedBytes() > 0; page = readPage(site, List.of(id), offset)) {
+            buffer.writeBytes(offset, MemorySegment.ofArray(page.segments().getFirst()));
+            offset += page.segments().getFirst().length;
+            if (offset == page.dividedBytes()) {
+                return Optional.of(buffer.finishBytes());
+            }
+        }
+        return Optional.empty();
+    }
+
+    private SegmentPage readPage(RetainedSite site, List<Long> ids, long offset) {
+        int siteId = site.store().siteId;
+        SegmentPage page = WorkerPool.await(
+                peer.get().call(StandbyProtocol.READ_SEGMENTS, new SegmentRequest(siteId, ids, offset), PAGE_TIMEOUT));
+        if (!copiedSites.contains(siteId)) {
+            long byteCount =
+                    page.segments().stream().mapToLong(bytes -> bytes.length).sum();
+            LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(byteCount) / fillBytesPerSecond);
+        }
+        return page;
     }
 }

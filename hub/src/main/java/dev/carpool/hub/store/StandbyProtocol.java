@@ -34,8 +34,13 @@ final class StandbyProtocol {
             @Nullable SiteManifest manifest,
             @Nullable ManifestChange change) {}
 
-    record SegmentRequest(int siteId, List<Long> segmentIds) {}
+    /** {@code offset} is the number of bytes of the first segment that the caller has already. */
+    record SegmentRequest(int siteId, List<Long> segmentIds, long offset) {}
 
-    /** The bytes of those of the first idCount requested segments that still exist. */
-    record SegmentPage(int idCount, List<byte[]> segments) {}
+    /**
+     * The bytes of those of the first idCount requested segments that still exist.
+     *
+     * @param dividedBytes if not 0, the size of the first requested segment, of which segments has the part at the offset
+     */
+    record SegmentPage(int idCount, List<byte[]> segments, long dividedBytes) {}
 }

@@ -9,6 +9,7 @@ import dev.carpool.hub.store.StandbyProtocol.SegmentPage;
 import dev.carpool.hub.store.StandbyProtocol.SegmentRequest;
 import dev.carpool.storage.segment.Segment;
 import dev.carpool.transport.rpc.RpcHandlers;
+import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,7 +37,7 @@ final class StandbyService {
             .expireAfterWrite(LISTING_TIMEOUT)
             .build();
 
-    /** A page ends with the segment that reaches {@code pageBytes}. */
+    /** A page ends with the segment that reaches {@code pageBytes}. A larger segment is divided among pages of its own. */
     StandbyService(StoreClock clock, SiteRegistry sites, int pageBytes) {
         this.clock = clock;
         this.sites = sites;
@@ -78,11 +79,27 @@ final class StandbyService {
         int idCount = 0;
         for (long byteCount = 0; idCount < request.segmentIds().size() && byteCount < pageBytes; idCount++) {
             Segment segment = segments.get(request.segmentIds().get(idCount));
-            if (segment != null && SiteMaintenance.isIntact(segment)) {
+            if (segment == null) {
+                continue;
+            }
+            boolean isDivided = segment.getBytes().byteSize() > pageBytes;
+            if (isDivided && idCount > 0) {
+                break;
+            }
+            if (isDivided && (request.offset() > 0 || SiteMaintenance.isIntact(segment))) {
+                return readPart(segment.getBytes(), request.offset());
+            }
+            if (!isDivided && SiteMaintenance.isIntact(segment)) {
                 page.add(segment.getBytes().toArray(ValueLayout.JAVA_BYTE));
                 byteCount += page.getLast().length;
             }
         }
-        return new SegmentPage(idCount, page);
+        return new SegmentPage(idCount, page, 0);
+    }
+
+    private SegmentPage readPart(MemorySegment bytes, long offset) {
+        long length = Math.min(pageBytes, bytes.byteSize() - offset);
+        return new SegmentPage(
+                1, List.of(bytes.asSlice(offset, length).toArray(ValueLayout.JAVA_BYTE)), bytes.byteSize());
     }
 }

@@ -26,6 +26,7 @@ import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.hub.link.SiteGateway.Transfer;
 import dev.carpool.site.ledger.ByteLedger;
 import dev.carpool.storage.Database;
+import dev.carpool.storage.SpillBuffer;
 import dev.carpool.storage.replica.HistoryTable;
 import dev.carpool.storage.segment.Segment;
 import dev.carpool.storage.transfer.ColumnTransferDecoder;
@@ -89,6 +90,20 @@ class TransferTest {
 
         assertThat(resumed.join().chunks()).containsExactlyElementsOf(expected.chunks());
         assertThat(proxy.getBytesFromSite() - bytesBeforeDisconnect).isLessThan(getSize(expected) / 2);
+    }
+
+    @Test
+    void largeDownloadStaysOutsideTheHeap(@TempDir Path directory) {
+        long version = commitRandomSales(ROW_COUNT);
+        Transfer expected = fetch(1, LARGE, version).join();
+        SpillBuffer.setOptions(new SpillBuffer.Options(directory, getSize(expected) / 2));
+        try {
+            assertThat(fetch(0, LARGE, version).join().chunks())
+                    .isInstanceOf(SpilledChunks.class)
+                    .containsExactlyElementsOf(expected.chunks());
+        } finally {
+            SpillBuffer.setOptions(SpillBuffer.Options.DISABLED);
+        }
     }
 
     @Test

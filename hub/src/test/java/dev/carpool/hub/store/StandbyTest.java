@@ -14,6 +14,7 @@ import dev.carpool.hub.link.SitesUnavailableException;
 import dev.carpool.hub.store.StandbyProtocol.Listing;
 import dev.carpool.hub.store.StandbyProtocol.ManifestRequest;
 import dev.carpool.hub.store.TestingGateway.Fetch;
+import dev.carpool.storage.SpillBuffer;
 import dev.carpool.transport.rpc.RpcClient;
 import dev.carpool.transport.rpc.RpcHandlers;
 import dev.carpool.transport.rpc.RpcOptions;
@@ -23,6 +24,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -255,6 +257,32 @@ class StandbyTest {
                     .matches(listing -> listing.manifest() == null && listing.change() != null);
             standby.gateway.connectedSites = IntRanges.EMPTY;
             standby.verifyRead(SHARED_AGGREGATES.getFirst(), sources.getVersion());
+        }
+    }
+
+    @Test
+    void segmentAboveThePageSizeIsCopiedInPartsToAFile() {
+        settings = TestingHub.COLUMNS;
+        try (TestingHub primary = createHub("primary");
+                TestingHub standby = createHub("standby")) {
+            readWhileCommitting(primary, 1);
+            StandbyService service = primary.store.createStandbyService(TestingHub.PAGE_BYTES);
+            List<Long> ids = Objects.requireNonNull(
+                            service.listManifests(new ManifestRequest(IntRanges.of(1), Map.of(), Map.of()))
+                                    .listings()
+                                    .getFirst()
+                                    .manifest())
+                    .getTableSegmentIds();
+
+            StandbyProtocol.SegmentPage page = service.readSegments(new StandbyProtocol.SegmentRequest(1, ids, 0));
+
+            assertThat(page.segments()).singleElement().matches(part -> part.length == TestingHub.PAGE_BYTES);
+            SpillBuffer.setOptions(new SpillBuffer.Options(directory, TestingHub.PAGE_BYTES));
+            copy(primary, standby);
+            standby.gateway.connectedSites = IntRanges.EMPTY;
+            standby.verifyRead(SHARED_AGGREGATES.getFirst(), sources.getVersion());
+        } finally {
+            SpillBuffer.setOptions(SpillBuffer.Options.DISABLED);
         }
     }
 

@@ -5,6 +5,7 @@ import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.storage.SpillBuffer;
 import dev.carpool.storage.columnar.DateRuns;
 import dev.carpool.storage.columnar.RowOrder;
 import dev.carpool.storage.columnar.RunBitmap;
@@ -12,7 +13,6 @@ import dev.carpool.storage.columnar.ValueDictionary;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.ColumnVector;
 import java.lang.foreign.MemorySegment;
-import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -34,17 +34,26 @@ public final class SegmentWriter {
     /** A character takes up to two bytes in a string, and more while its page is coded. */
     private static final int TEXT_WEIGHT = 3;
 
+    /** Each thread that writes or scans a block holds several copies of its text, so a small heap has smaller blocks. */
+    private static final int SPILL_THRESHOLD_TEXT_DIVISOR = 4;
+
     private static final int MIN_PREDICTED_ROWS = 8192;
 
     private final List<Column> columns;
     private final int dateIndex;
     private final List<SegmentHeader.BlockEntry> blocks = new ArrayList<>();
-    private final List<byte[]> pages = new ArrayList<>();
+    private final List<MemorySegment> pages = new ArrayList<>();
     private final List<ColumnBatch> pendingRows = new ArrayList<>();
     private int clusterIndex;
     private int pendingRowCount;
     private long pendingBytes;
+    private long pendingTextLength;
     private long bodyLength;
+
+    /** The first elements of pages are mapped files, each of several pages. */
+    private int spillCount;
+
+    private long spilledBytes;
 
     /** Creates a writer that chooses the cluster column from the rows. */
     public SegmentWriter(List<Column> columns, @Nullable String dateName) {
@@ -82,7 +91,9 @@ public final class SegmentWriter {
             add(rows.selectRows(
                     IntStream.range(rows.rowCount() / 2, rows.rowCount()).toArray()));
         } else if (rows.rowCount() > 0) {
-            if (pendingRowCount + rows.rowCount() > MAX_BLOCK_ROWS || pendingBytes > MAX_BLOCK_BYTES) {
+            if (pendingRowCount + rows.rowCount() > MAX_BLOCK_ROWS
+                    || pendingBytes > MAX_BLOCK_BYTES
+                    || pendingTextLength > SpillBuffer.getThresholdBytes() / SPILL_THRESHOLD_TEXT_DIVISOR) {
                 writeWholeClusters();
             }
             addPendingRows(rows);
@@ -106,17 +117,17 @@ public final class SegmentWriter {
                 clusterIndex,
                 List.copyOf(blocks),
                 bodyLength);
-        byte[] headerBytes = header.toBytes();
-        ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(headerBytes.length + bodyLength))
-                .put(headerBytes);
-        pages.forEach(bytes::put);
-        return new Segment(header, MemorySegment.ofArray(bytes.array()));
+        List<MemorySegment> parts = new ArrayList<>(pages);
+        parts.addFirst(MemorySegment.ofArray(header.toBytes()));
+        return new Segment(header, SpillBuffer.concatenateParts(parts));
     }
 
     private void addPendingRows(ColumnBatch rows) {
         pendingRows.add(rows);
         pendingRowCount += rows.rowCount();
-        pendingBytes += rows.getDecodedBytes() + (TEXT_WEIGHT - 1) * rows.getTextLength();
+        long textLength = rows.getTextLength();
+        pendingBytes += rows.getDecodedBytes() + (TEXT_WEIGHT - 1) * textLength;
+        pendingTextLength += textLength;
     }
 
     /** Leaves the last cluster pending, since it may continue, and scans need less memory if no cluster spans two blocks. */
@@ -154,6 +165,7 @@ public final class SegmentWriter {
         pendingRows.clear();
         pendingRowCount = 0;
         pendingBytes = 0;
+        pendingTextLength = 0;
         ClusterSearch search = rows.length < MIN_PREDICTED_ROWS
                 ? null
                 : new ClusterSearch(
@@ -188,10 +200,21 @@ public final class SegmentWriter {
         byte[] content = PageCodec.encode(column, parent, isIndexed);
         int checksum = Checksums.computeCrc32c(content);
         byte[] page = PageReader.addChecksums(content, checksum);
-        pages.add(page);
+        pages.add(MemorySegment.ofArray(page));
         bodyLength += page.length;
+        if (bodyLength - spilledBytes > SpillBuffer.getThresholdBytes()) {
+            spillPages();
+        }
         return new SegmentHeader.Page(
                 bodyLength - page.length, page.length, checksum, column.bounds, column.dictionary != null);
+    }
+
+    private void spillPages() {
+        List<MemorySegment> heapPages = pages.subList(spillCount++, pages.size());
+        MemorySegment spilled = SpillBuffer.concatenateParts(heapPages);
+        heapPages.clear();
+        pages.add(spilled);
+        spilledBytes = bodyLength;
     }
 
     /** The parent is the identifier with the most values among those that change from row to row, such as a product. */

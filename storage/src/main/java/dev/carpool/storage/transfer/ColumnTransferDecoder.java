@@ -12,9 +12,7 @@ import dev.carpool.storage.segment.SegmentWriter;
 import dev.carpool.transport.codec.ColumnBatch;
 import dev.carpool.transport.codec.multiset.MultisetCodec;
 import dev.carpool.transport.protocol.ColumnRequest;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -31,7 +29,8 @@ public final class ColumnTransferDecoder {
     private final TransferColumns columns;
     private final TransferModels models;
     private final MultisetCodec codec;
-    private final Deque<byte[]> chunks;
+    private final List<byte[]> chunks;
+    private int nextChunkIndex;
 
     /** The cluster column of the last range, which saves the next one the search. */
     private @Nullable String clusterName;
@@ -51,7 +50,7 @@ public final class ColumnTransferDecoder {
         this.codec = models.startDecoding(
                 columns.getSchema(),
                 !chunks.isEmpty() && TransferChunk.decode(chunks.getFirst()).continuesModels());
-        this.chunks = new ArrayDeque<>(chunks);
+        this.chunks = chunks;
     }
 
     /**
@@ -84,7 +83,7 @@ public final class ColumnTransferDecoder {
     /** Returns the number of rows that the next {@link #decodeRange} will return. */
     public long countNextRows() {
         long rowCount = 0;
-        for (byte[] bytes : chunks) {
+        for (byte[] bytes : chunks.subList(nextChunkIndex, chunks.size())) {
             TransferChunk next = TransferChunk.decode(bytes);
             rowCount += next.rowCount();
             if (next.endsRange()) {
@@ -113,7 +112,7 @@ public final class ColumnTransferDecoder {
     }
 
     private TransferChunk readChunk() {
-        TransferChunk chunk = TransferChunk.decode(chunks.remove());
+        TransferChunk chunk = TransferChunk.decode(chunks.get(nextChunkIndex++));
         models.addChunk(chunk);
         return chunk;
     }

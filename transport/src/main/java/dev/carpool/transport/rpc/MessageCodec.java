@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts between records and messages. In the CBOR, each {@code byte[]} is replaced by an attachment index. */
 final class MessageCodec {
+    /** Jackson's cached serializers keep the attributes of the call that built them, so each call empties its list. */
     private record Attachments(List<byte[]> values) {}
 
     private static final ObjectMapper MAPPER = Json.configure(new ObjectMapper(CBORFactory.builder()
@@ -43,13 +44,15 @@ final class MessageCodec {
     static OutboundMessage encode(
             long key, int methodId, Priority priority, @Nullable LongConsumer meter, Object value) {
         List<byte[]> attachments = new ArrayList<>();
+        Attachments written = new Attachments(new ArrayList<>());
         byte[] body;
         try {
-            body = MAPPER.writer()
-                    .withAttribute(Attachments.class, new Attachments(attachments))
-                    .writeValueAsBytes(value);
+            body = MAPPER.writer().withAttribute(Attachments.class, written).writeValueAsBytes(value);
+            attachments.addAll(written.values());
         } catch (IOException e) {
             throw new CarpoolException(ErrorCode.INTERNAL_ERROR, "Cannot encode a message: " + e.getMessage(), e);
+        } finally {
+            written.values().clear();
         }
         ByteBuf head = Unpooled.buffer(body.length + 16 + 5 * attachments.size());
         Wire.writeVarint(head, methodId);
@@ -104,6 +107,8 @@ final class MessageCodec {
                     ErrorCode.PROTOCOL_VIOLATION,
                     "Cannot decode %s: %s".formatted(type.getSimpleName(), e.getMessage()),
                     e);
+        } finally {
+            attachments.clear();
         }
     }
 
