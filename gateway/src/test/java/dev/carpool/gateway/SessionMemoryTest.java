@@ -65,27 +65,56 @@ final class SessionMemoryTest {
         try (ExecutorService clients = Executors.newCachedThreadPool()) {
             String url = readUrl(server) + "?preferQueryMode=simple";
             CyclicBarrier start = new CyclicBarrier(40);
-            Callable<String> insert = () -> {
+            Callable<Integer> insert = () -> {
                 try (Connection connection = DriverManager.getConnection(url, "ann", "ann");
                         Statement statement = connection.createStatement()) {
                     statement.execute("CREATE TEMP TABLE notes (id integer)");
                     start.await();
-                    try {
-                        return "inserted " + statement.executeUpdate(sql);
-                    } catch (SQLException e) {
-                        assertThat(statement.executeUpdate("INSERT INTO notes VALUES (2)"))
-                                .isEqualTo(1);
-                        return e.getSQLState();
-                    }
+                    return statement.executeUpdate(sql);
                 }
             };
 
             assertThat(clients.invokeAll(Collections.nCopies(start.getParties(), insert)))
                     .map(Future::get)
-                    .contains("inserted 1")
-                    .isSubsetOf("inserted 1", "53200");
+                    .containsOnly(1);
         } finally {
             server.destroyForcibly().waitFor();
+        }
+    }
+
+    /** The stalled messages exceed their user's share of the heap. */
+    @Test
+    void stalledSendersDelayNoOtherSession(@TempDir Path directory) throws Exception {
+        int messageLength = 5 << 20;
+        Process server = startServer(directory);
+        List<Connection> stalledConnections = new ArrayList<>();
+        try {
+            String url = readUrl(server) + "?preferQueryMode=simple&socketTimeout=120";
+            for (int index = 0; index < 3; index++) {
+                stalledConnections.add(DriverManager.getConnection(url, "ann", "ann"));
+                PGStream stream = getStream(stalledConnections.getLast());
+                stream.sendChar('Q');
+                stream.sendInteger4(messageLength);
+                stream.send(new byte[messageLength - 100]);
+                stream.flush();
+            }
+
+            for (String userName : List.of("ann", "bob")) {
+                try (Connection connection = DriverManager.getConnection(url, userName, userName);
+                        Statement statement = connection.createStatement()) {
+                    statement.execute("CREATE TEMP TABLE notes (id integer)");
+                    for (int commentLength : List.of(20_000, 4 << 20)) {
+                        assertThat(statement.executeUpdate(
+                                        "INSERT INTO notes VALUES (1) /* %s */".formatted("x".repeat(commentLength))))
+                                .isEqualTo(1);
+                    }
+                }
+            }
+        } finally {
+            server.destroyForcibly().waitFor();
+            for (Connection connection : stalledConnections) {
+                connection.close();
+            }
         }
     }
 
@@ -117,10 +146,7 @@ final class SessionMemoryTest {
         Process server = startServer(directory);
         try (Connection connection = DriverManager.getConnection(readUrl(server), "ann", "ann")) {
             // pgjdbc never binds after a failed Parse, so this writes to its socket.
-            Field field = QueryExecutorBase.class.getDeclaredField("pgStream");
-            field.setAccessible(true);
-            PGStream stream =
-                    (PGStream) field.get(connection.unwrap(BaseConnection.class).getQueryExecutor());
+            PGStream stream = getStream(connection);
 
             assertThat(exchangeMessage(stream, 'P', "\0SELECT 1\0\0\0")).isEqualTo("1Z");
             assertThat(exchangeMessage(stream, 'P', "\0SELECT 2" + " ".repeat(7 << 20) + "\0\0\0"))
@@ -139,6 +165,12 @@ final class SessionMemoryTest {
 
         // A parsed statement of this kind holds two records and two strings, about 150 bytes.
         assertThat(byteCount).isGreaterThanOrEqualTo(1000 * 150);
+    }
+
+    private static PGStream getStream(Connection connection) throws ReflectiveOperationException, SQLException {
+        Field field = QueryExecutorBase.class.getDeclaredField("pgStream");
+        field.setAccessible(true);
+        return (PGStream) field.get(connection.unwrap(BaseConnection.class).getQueryExecutor());
     }
 
     /** Sends a message and a Sync, and returns the types of the replies. */

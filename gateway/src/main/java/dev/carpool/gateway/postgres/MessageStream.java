@@ -1,5 +1,6 @@
 package dev.carpool.gateway.postgres;
 
+import dev.carpool.coordinator.query.QueryRequest;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import java.io.BufferedInputStream;
@@ -28,7 +29,7 @@ final class MessageStream {
     private static final int MAX_UNCOUNTED_LENGTH = 16 << 10;
 
     /** A message is held as its body and as text, and once more while that is decoded. */
-    private static final long COPY_COUNT = 3;
+    static final long COPY_COUNT = 3;
 
     private final Socket plainSocket;
     /** Fair, so that the last message precedes the session's next one. */
@@ -39,6 +40,7 @@ final class MessageStream {
     private OutputStream output;
     private @Nullable CarpoolException framingError;
     private LongConsumer memory = _ -> {};
+    private @Nullable MessageSpool spool;
     private long countedBytes;
     private int maxMessageLength = MAX_HANDSHAKE_MESSAGE_LENGTH;
 
@@ -70,9 +72,13 @@ final class MessageStream {
         maxMessageLength = MAX_MESSAGE_LENGTH;
     }
 
-    /** Counts each later message until the next one is read. {@code addBytes} throws if it does not fit, and a negative number releases bytes. */
-    void setMemory(LongConsumer addBytes) {
+    /**
+     * Counts each later message until the next one is read. {@code addBytes} throws if it does not fit, and a negative number
+     * releases bytes. A message that does not fit is discarded, but {@code largeQuerySpool} gets the body of a large INSERT.
+     */
+    void setMemory(LongConsumer addBytes, MessageSpool largeQuerySpool) {
         memory = addBytes;
+        spool = largeQuerySpool;
     }
 
     /** Reads one of the first messages of a connection, which have no type byte. */
@@ -87,13 +93,20 @@ final class MessageStream {
         }
         memory.accept(-countedBytes);
         countedBytes = 0;
+        if (spool != null) {
+            spool.discardBody();
+        }
         char type = (char) input.readUnsignedByte();
         int length = readLength();
         if (length > MAX_UNCOUNTED_LENGTH) {
             try {
                 memory.accept(COPY_COUNT * length);
             } catch (CarpoolException e) {
-                input.skipNBytes(length);
+                if (spool != null && type == 'Q' && length > QueryRequest.MAX_SQL_LENGTH + 1) {
+                    spool.receiveBody(input, length);
+                } else {
+                    input.skipNBytes(length);
+                }
                 return FrontendMessage.ofDiscardedBody(type, e);
             }
             countedBytes = COPY_COUNT * length;

@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -55,6 +56,7 @@ public final class PostgresServer implements AutoCloseable {
     private final Supplier<SslContext> tls;
     private final long maxConnectionCount;
     private final QueryLog log;
+    private final Path dataDirectory;
     private final ServerSocket listener;
 
     private PostgresServer(CoordinatorNode.Services services, CatalogDatabase catalog, ActivityService activity)
@@ -69,6 +71,7 @@ public final class PostgresServer implements AutoCloseable {
         loginService = services.logins();
         audit = services.audit();
         log = services.log();
+        dataDirectory = config.dataDirectory();
         tls = TlsContexts.createServerContext(config.tls());
         maxConnectionCount = config.settings().get(QuerySettings.POSTGRES_MAX_CONNECTIONS);
         listener = new ServerSocket();
@@ -248,16 +251,19 @@ public final class PostgresServer implements AutoCloseable {
                         new InetSocketAddress(socket.getInetAddress(), socket.getPort()),
                         System.currentTimeMillis(),
                         () -> logins.terminateLogin(socket)));
+        MessageSpool spool = new MessageSpool(dataDirectory, session::addSpooledBytes);
         try {
             stream.write(new BackendMessage('K').addInt(key.processId()).addInt(key.secret()));
             stream.finishHandshake();
-            new QueryProtocol(stream, session, () -> logins.checkLogin(socket)).serveMessages();
+            new QueryProtocol(stream, session, spool, () -> logins.checkLogin(socket)).serveMessages();
         } catch (IOException e) {
             logins.checkLogin(socket);
             throw e;
         } finally {
             sessions.removeSession(key);
-            session.close();
+            try (session) {
+                spool.discardBody();
+            }
         }
     }
 }

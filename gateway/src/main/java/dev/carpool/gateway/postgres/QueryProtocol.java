@@ -26,7 +26,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,12 +36,6 @@ final class QueryProtocol {
 
     private static final int MAX_IDLE_SQL_LENGTH = 16 << 10;
 
-    private static final Pattern INSERT_KEYWORD = Pattern.compile("(?i)insert\\s+into");
-
-    /** The tokens of the largest message can take 300 MiB. */
-    private static final Semaphore LARGE_INSERTS =
-            new Semaphore(Math.toIntExact(1 + (Runtime.getRuntime().maxMemory() >> 31)), true);
-
     /** The parsed values of a text can take 30 times its length, in every session at once. */
     private static final int MIN_LONG_SQL_LENGTH = 4 << 10;
 
@@ -52,6 +45,7 @@ final class QueryProtocol {
 
     private final MessageStream stream;
     private final Session session;
+    private final MessageSpool spool;
     private final Runnable loginCheck;
     private Map<String, String> reportedSettings = Map.of();
     private boolean isSkippingUntilSync;
@@ -62,7 +56,8 @@ final class QueryProtocol {
     }
 
     /** loginCheck runs before each message and each error, and throws if the connection must end. */
-    QueryProtocol(MessageStream stream, Session session, Runnable loginCheck) {
+    QueryProtocol(MessageStream stream, Session session, MessageSpool spool, Runnable loginCheck) {
+        this.spool = spool;
         this.loginCheck = loginCheck;
         this.stream = stream;
         this.session = session;
@@ -73,7 +68,7 @@ final class QueryProtocol {
      */
     void serveMessages() throws IOException {
         sendReadyForQuery();
-        stream.setMemory(session::addMemory);
+        stream.setMemory(session::addMemory, spool);
         boolean isIdle = true;
         while (true) {
             FrontendMessage message = stream.readMessage();
@@ -111,7 +106,13 @@ final class QueryProtocol {
             session.getStatements().remove("");
         }
         switch (message.getType()) {
-            case 'Q' -> handleQuery(message.readString());
+            case 'Q' -> {
+                if (spool.hasBody()) {
+                    handleSpooledQuery(message);
+                } else {
+                    handleQuery(message.readString());
+                }
+            }
             case 'P' -> handleParse(message);
             case 'B' -> handleBind(message);
             case 'D' -> handleDescribe(message);
@@ -137,7 +138,10 @@ final class QueryProtocol {
             }
             loginCheck.run();
             isSkippingUntilSync = true;
-            stream.write(BackendMessage.createError(error, false, latestSql));
+            BackendMessage reply = BackendMessage.createError(error, false, latestSql);
+            // The write can block, and a spooled text is outside the session's memory account.
+            latestSql = latestSql.length() > QueryRequest.MAX_SQL_LENGTH ? "" : latestSql;
+            stream.write(reply);
             stream.flush();
         }
     }
@@ -147,8 +151,8 @@ final class QueryProtocol {
         session.getStatements().remove("");
         session.getPortals().remove("");
         if (sql.length() > QueryRequest.MAX_SQL_LENGTH) {
-            stream.write(new BackendMessage('C')
-                    .addString(executeLargeInsert(sql).tag().apply(0L)));
+            LargeInserts.checkInsert(sql);
+            executeLargeInsert(() -> sql, 0);
         } else if (sql.length() < MIN_LONG_SQL_LENGTH) {
             executeStatements(StatementParser.parseSources(sql));
         } else {
@@ -203,21 +207,25 @@ final class QueryProtocol {
         }
     }
 
-    private Result executeLargeInsert(String sql) {
-        if (!INSERT_KEYWORD.matcher(sql).find()) {
-            QueryRequest.checkSqlLength(sql);
-        }
-        Result result;
-        LARGE_INSERTS.acquireUninterruptibly();
-        try {
-            StatementSource source = StatementParser.parseLargeInsert(sql);
-            session.startStatement(source);
-            result = session.executeStatement(source.statement(), List.of());
-        } finally {
-            LARGE_INSERTS.release();
-        }
+    /** Any other statement fails like one that was not spooled, for lack of memory. */
+    private void handleSpooledQuery(FrontendMessage discarded) throws IOException {
+        latestSql = "";
+        session.getPortals().remove("");
+        executeLargeInsert(
+                () -> {
+                    latestSql = new FrontendMessage('Q', spool.takeBody()).readString();
+                    return latestSql.length() > QueryRequest.MAX_SQL_LENGTH
+                            ? LargeInserts.checkInsert(latestSql)
+                            : discarded.readString();
+                },
+                MessageStream.COPY_COUNT * spool.getByteCount());
+    }
+
+    private void executeLargeInsert(Supplier<String> readSql, long uncountedBytes) throws IOException {
+        Result result = LargeInserts.executeInsert(session, readSql, uncountedBytes);
+        latestSql = "";
         session.commitImplicitTransaction();
-        return result;
+        stream.write(new BackendMessage('C').addString(result.tag().apply(0L)));
     }
 
     private void handleParse(FrontendMessage message) throws IOException {

@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns the sources of INSERT and COPY FROM into rows for one table. */
 final class RowSources {
     private static final int MAX_DESCRIBED_VALUE_COUNT = 4096;
+    private static final int CANCELLATION_CHECK_ROW_COUNT = 1024;
 
     private final ClusterQueries queries;
     private final View table;
@@ -171,7 +172,11 @@ final class RowSources {
     private Optional<List<List<@Nullable String>>> evaluateRows(
             Insert insert, List<Integer> indexes, QueryContext rowContext) {
         List<List<@Nullable String>> rows = new ArrayList<>();
+        long startNanos = System.nanoTime();
         for (List<String> row : insert.rows()) {
+            if (rows.size() % CANCELLATION_CHECK_ROW_COUNT == CANCELLATION_CHECK_ROW_COUNT - 1) {
+                queries.checkCancellation(startNanos, "");
+            }
             List<@Nullable String> texts = new ArrayList<>();
             for (int index = 0; index < row.size(); index++) {
                 TableColumn column = columns.get(indexes.get(index));

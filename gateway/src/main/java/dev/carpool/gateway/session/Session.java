@@ -58,6 +58,7 @@ import org.jspecify.annotations.Nullable;
 /** The SQL state of one PostgreSQL connection. Only {@link #requestCancel} and {@link #getActivity} may be called from another thread. */
 public final class Session implements AutoCloseable {
     private final SessionMemory.Account memory;
+    private final SessionMemory.Account spoolSpace;
     private final NamedObjects<PreparedQuery> statements;
     private final NamedObjects<Portal> portals;
     private final CatalogResults catalogResults;
@@ -110,6 +111,7 @@ public final class Session implements AutoCloseable {
         this.catalog = catalog;
         this.client = client;
         memory = SessionMemory.PROCESS.createAccount(client.user().name());
+        spoolSpace = SessionMemory.SPOOLS.createAccount(client.user().name());
         statements = NamedObjects.forStatements(memory);
         portals = NamedObjects.forPortals(memory);
         catalogResults = new CatalogResults(memory, portals);
@@ -211,7 +213,8 @@ public final class Session implements AutoCloseable {
     /** Releases the session's rows and files. */
     @Override
     public void close() {
-        try (memory) {
+        try (memory;
+                spoolSpace) {
             finishStatement();
             relations.close();
         }
@@ -243,6 +246,16 @@ public final class Session implements AutoCloseable {
     /** Counts memory that the connection holds. Throws OUT_OF_MEMORY if it does not fit; a negative number releases some. */
     public void addMemory(long byteCount) {
         memory.addBytes(byteCount);
+    }
+
+    /** Like {@link #addMemory}, for a message that waits in a file. */
+    public void addSpooledBytes(long byteCount) {
+        spoolSpace.addBytes(byteCount);
+    }
+
+    /** Throws QUERY_CANCELED after a cancel request, the end of the connection, or the timeout from startNanos. */
+    public void checkInterruption(long startNanos, String timeoutDetail) {
+        clusterQueries.checkInterruption(startNanos, timeoutDetail);
     }
 
     /** Returns the fields of a new portal. Those of FETCH and EXECUTE are the current ones of their target. */

@@ -13,6 +13,9 @@ import java.util.Map;
 final class SessionMemory {
     static final SessionMemory PROCESS = new SessionMemory(Runtime.getRuntime().maxMemory() / 4);
 
+    /** Bounds in the same way the files of the large INSERTs that did not fit {@link #PROCESS}. */
+    static final SessionMemory SPOOLS = new SessionMemory(512 << 20);
+
     /** Each session holds this much without asking, so that it can always run ordinary statements. */
     private static final long UNCOUNTED_BYTES = 16 << 10;
 
