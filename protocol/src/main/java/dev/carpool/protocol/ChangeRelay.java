@@ -28,7 +28,7 @@ final class ChangeRelay {
     private final Catalog catalog;
     private final TlsFiles tls;
     private final Map<RpcConnection, SiteState> statesByConnection = new HashMap<>();
-    private final Map<String, ChangeId> uncheckedChangesBySite = new HashMap<>();
+    private final Map<String, SignedState.SiteChange> uncheckedChangesBySite = new HashMap<>();
 
     private static final class SiteState {
         final int siteId;
@@ -80,7 +80,9 @@ final class ChangeRelay {
 
     /** Sends the latest change to the sites that lack it, and repeats failed calls. */
     synchronized void publishChange(CommitIndexStore.Publication publication) {
-        uncheckedChangesBySite.values().removeIf(publication.coveredChanges()::contains);
+        uncheckedChangesBySite
+                .values()
+                .removeIf(value -> publication.coveredChanges().contains(value.change()));
         statesByConnection.keySet().removeIf(connection -> !connection.isOpen());
         Map.copyOf(statesByConnection).forEach((connection, state) -> {
             if (state.signedVersion >= publication.latestChange().version() || !state.canCall()) {
@@ -96,7 +98,23 @@ final class ChangeRelay {
 
     /** Returns, by site name, the changes that the leader has not found in its log yet. */
     synchronized Map<String, ChangeId> getUncheckedChanges() {
-        return Map.copyOf(uncheckedChangesBySite);
+        return uncheckedChangesBySite.entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, entry -> entry.getValue().change()));
+    }
+
+    /** Returns the catalogs of {@link #getUncheckedChanges}. */
+    synchronized Stream<CommitIndexStore.LoggedCatalog> streamUncheckedCatalogs() {
+        return List.copyOf(uncheckedChangesBySite.values()).stream()
+                .flatMap(value -> Stream.ofNullable(value.catalogId())
+                        .map(id -> new CommitIndexStore.LoggedCatalog(
+                                value.change().version(), id)));
+    }
+
+    /** Returns whether the leader has found the change of a connected site in its log. */
+    synchronized boolean isChecked(RpcConnection connection) {
+        SiteState state = statesByConnection.get(connection);
+        return state != null && state.isRead && !uncheckedChangesBySite.containsKey(connection.getPeerName());
     }
 
     /** Returns the connected sites that have stored the change of version, and have no later catalog than this hub. */
@@ -136,8 +154,8 @@ final class ChangeRelay {
                         (report, signedCatalog) -> {
                             synchronized (this) {
                                 report.signedChange()
-                                        .ifPresent(value ->
-                                                uncheckedChangesBySite.put(connection.getPeerName(), value.change()));
+                                        .ifPresent(
+                                                value -> uncheckedChangesBySite.put(connection.getPeerName(), value));
                                 state.signedCatalog = signedCatalog.orElse(null);
                                 state.restoreId = report.restoreId();
                                 state.isRead = true;
@@ -150,7 +168,8 @@ final class ChangeRelay {
         ChangeId change = publication.latestChange();
         long confirmedId = publication.confirmedRestores().contains(state.toRestore()) ? state.restoreId : 0;
         return SignedState.CHANGE
-                .exchangeValue(connection, tls, new SignedState.SiteChange(change, confirmedId))
+                .exchangeValue(
+                        connection, tls, new SignedState.SiteChange(change, confirmedId, publication.catalogId()))
                 .thenRun(() -> {
                     synchronized (this) {
                         state.signedVersion = change.version();

@@ -1,6 +1,7 @@
 package dev.carpool.protocol;
 
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.Catalog;
 import dev.carpool.core.catalog.CatalogSnapshot;
@@ -29,6 +30,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,7 +53,7 @@ public final class CommitIndexStore implements ConnectionListener, AutoCloseable
     private final LiveTopology topology;
     private final Catalog catalog;
     private final ChangeRelay changeRelay;
-    private final NodeStateFile<ChangeId> changeFile;
+    private final NodeStateFile<StoredChange> changeFile;
     private final RestoreDetector restoreDetector;
     private final CompletableFuture<Boolean> sitesConnected = new CompletableFuture<>();
     private final AtomicReference<Marks> highestMark;
@@ -66,11 +69,17 @@ public final class CommitIndexStore implements ConnectionListener, AutoCloseable
     /** Set from a restored start until a leader that serves has published its change. */
     private volatile boolean isRestored;
 
-    private volatile ChangeId latestChange;
-    private ChangeId storedChange;
+    private volatile StoredChange latestChange;
+    private StoredChange storedChange;
     private boolean isStampRestored;
     private Marks storedMark;
     private boolean hasWriteFailed;
+
+    /** A {@link ChangeId}, and the id of the log's catalog at that change. The latter is null if unknown. */
+    record StoredChange(long version, long nonce, CatalogSnapshot.@Nullable Id catalogId) {}
+
+    /** The catalog that the log had at a change. A node's own catalog may be one that a restore has undone. */
+    public record LoggedCatalog(long changeVersion, CatalogSnapshot.Id id) {}
 
     /**
      * The leader's latest entry, and its latest that changed a query, a view, the users, the nodes or the schema. The
@@ -123,6 +132,7 @@ public final class CommitIndexStore implements ConnectionListener, AutoCloseable
      * The hub's marks and latest change, and its topology and catalog if they are newer than the caller's.
      *
      * @param uncheckedChangesBySite by site name, the signed changes that no publication has covered
+     * @param loggedCatalogs the known ones of the hub's change and of uncheckedChangesBySite
      * @param currentSites while a site is unreported, the sites that have the hub's change and no later catalog
      * @param isAwaitingSites whether the hub has restarted so recently that a running site may not have connected yet
      * @param isRestored whether the hub's own state comes from a backup
@@ -133,6 +143,7 @@ public final class CommitIndexStore implements ConnectionListener, AutoCloseable
             LiveTopology.@Nullable Versioned newerTopology,
             @Nullable CatalogSnapshot newerCatalog,
             Map<String, ChangeId> uncheckedChangesBySite,
+            Set<LoggedCatalog> loggedCatalogs,
             IntRanges currentSites,
             SiteReports siteReports,
             boolean isAwaitingSites,
@@ -147,10 +158,10 @@ public final class CommitIndexStore implements ConnectionListener, AutoCloseable
         restoreDetector.renewStamp();
         isStampRestored = restoreDetector.isRestored();
         isRestored = isStampRestored;
-        changeFile = new NodeStateFile<>(config, "change", ChangeId.class);
+        changeFile = new NodeStateFile<>(config, "change", StoredChange.class);
         storedChange = changeFile
                 .readIfIntact()
-                .orElse(new ChangeId(topology.getVersioned().version(), 0));
+                .orElse(new StoredChange(topology.getVersioned().version(), 0, null));
         latestChange = storedChange;
         isNew = topology.getVersioned().version() == 0;
         file = new NodeStateFile<>(config, "commit-mark", Marks.class);
@@ -180,12 +191,17 @@ public final class CommitIndexStore implements ConnectionListener, AutoCloseable
             }
         }
         ChangeId change = getLatestChange();
+        StoredChange published = latestChange;
+        Stream<LoggedCatalog> publishedCatalog =
+                Stream.ofNullable(published.catalogId()).map(id -> new LoggedCatalog(published.version(), id));
         return new Reply(
                 marks,
                 change,
                 ownTopology.version() > request.topologyVersion() ? ownTopology : null,
                 ownCatalog.version() > request.catalogVersion() ? ownCatalog : null,
                 changeRelay.getUncheckedChanges(),
+                Stream.concat(publishedCatalog, changeRelay.streamUncheckedCatalogs())
+                        .collect(Collectors.toSet()),
                 publication == null || publication.unreportedSites().isEmpty()
                         ? IntRanges.EMPTY
                         : changeRelay.getCurrentSites(change.version()),
@@ -194,9 +210,20 @@ public final class CommitIndexStore implements ConnectionListener, AutoCloseable
                 isRestored);
     }
 
-    /** Returns the id of the log's catalog, as the leader next reports it. This hub's own may be one that a restore has undone. */
-    public CompletableFuture<CatalogSnapshot.Id> awaitLoggedCatalogId() {
-        return Objects.requireNonNull(nextLoggedCatalogId.get()).copy();
+    /**
+     * Returns the id of the log's catalog, as the leader next reports it after it has found the site's change in its log.
+     * This hub's catalog, or that of a log which lacks the change, may be one that a restore has undone.
+     */
+    public CompletableFuture<CatalogSnapshot.Id> awaitLoggedCatalogId(RpcConnection site) {
+        return Objects.requireNonNull(nextLoggedCatalogId.get()).thenCompose(id -> {
+            if (changeRelay.isChecked(site)) {
+                return CompletableFuture.completedFuture(id);
+            }
+            return site.isOpen()
+                    ? awaitLoggedCatalogId(site)
+                    : CompletableFuture.failedFuture(new CarpoolException(
+                            ErrorCode.CONNECTION_FAILURE, site.getPeerName() + " has disconnected"));
+        });
     }
 
     /** Reads a site's signed state. It waits for that of an unlisted site, whose connection the next listener closes. */
@@ -228,16 +255,19 @@ public final class CommitIndexStore implements ConnectionListener, AutoCloseable
 
     /** Returns the published change, or only the topology's version if that has arrived first. */
     private ChangeId getLatestChange() {
-        ChangeId change = latestChange;
+        StoredChange change = latestChange;
         long topologyVersion = topology.getVersioned().version();
-        return topologyVersion > change.version() ? new ChangeId(topologyVersion, 0) : change;
+        return topologyVersion > change.version()
+                ? new ChangeId(topologyVersion, 0)
+                : new ChangeId(change.version(), change.nonce());
     }
 
     /** Waits for the topology of the change, since a recovery takes over the topology of a hub that has the newest change. */
     private synchronized void applyPublication(Publication publication) {
         if (topology.getVersioned().version() >= publication.latestChange().version()
                 && publication.coveredChanges().contains(getLatestChange())) {
-            latestChange = publication.latestChange();
+            ChangeId change = publication.latestChange();
+            latestChange = new StoredChange(change.version(), change.nonce(), publication.catalogId());
             isRestored = false;
             changeRelay.publishChange(publication);
         }
@@ -246,7 +276,7 @@ public final class CommitIndexStore implements ConnectionListener, AutoCloseable
     private void storeState() {
         boolean isConfirmed = !isRestored;
         Marks mark = Objects.requireNonNull(highestMark.get());
-        ChangeId change = latestChange;
+        StoredChange change = latestChange;
         try {
             if (!mark.equals(storedMark)) {
                 file.write(mark);

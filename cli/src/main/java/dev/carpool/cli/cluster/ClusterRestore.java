@@ -62,7 +62,8 @@ public final class ClusterRestore {
                     "The nodes of a cluster with --wan cannot be changed");
             printNodes(preview.status(), planned);
             printUsers(preview, spec);
-            checkDrops(preview.status().droppedNames(), spec);
+            Set<String> declaredNames = listDeclaredNames(spec, preview.status().droppedNames());
+            checkDrops(preview.status().droppedNames(), declaredNames, spec);
             if (isDryRun) {
                 return;
             }
@@ -75,7 +76,7 @@ public final class ClusterRestore {
                     requested -> client.postSigned(
                                     authority,
                                     RestoreRoutes.CONFIRMATION_PATH,
-                                    new RestoreRoutes.Confirmation(topology, requested, laterNames),
+                                    new RestoreRoutes.Confirmation(topology, requested, laterNames, declaredNames),
                                     RestoreRoutes.ConfirmationReply.class)
                             .usersVersion());
 
@@ -123,15 +124,25 @@ public final class ClusterRestore {
         }
     }
 
+    /** A confirmation without droppedNames does not need a valid schema file. */
+    private static Set<String> listDeclaredNames(ClusterSpec spec, List<String> droppedNames) throws IOException {
+        try {
+            return Set.copyOf(SchemaDrops.listNames(
+                    ClusterDirectory.parseCatalog(spec).getSnapshot().tables()));
+        } catch (IOException | RuntimeException e) {
+            if (droppedNames.isEmpty()) {
+                return Set.of();
+            }
+            throw e;
+        }
+    }
+
     /** A schema file that still declares a dropped name shows that the restore is meant to bring it back. */
-    private void checkDrops(List<String> droppedNames, ClusterSpec spec) throws IOException {
+    private void checkDrops(List<String> droppedNames, Set<String> declaredNames, ClusterSpec spec) {
         for (String name : droppedNames) {
             ClusterSpec.require(
-                    !SchemaDrops.listNames(ClusterDirectory.parseCatalog(spec)
-                                    .getSnapshot()
-                                    .tables())
-                            .contains(name),
-                    "A hub has a later schema that drops %s, which %s declares. To keep its values, restore the hubs too, or start them with empty data directories on the node.json of the backup, and restart the coordinators. To drop it again, remove it from that file for this command, also if that schema has added the name again"
+                    !declaredNames.contains(name),
+                    "A node has a later schema that drops %s, which %s declares. To keep its values, restore the hubs too, or start them with empty data directories on the node.json of the backup, and restart the coordinators. If that does not help, restore the coordinators too. To drop it again, remove it from that file for this command, also if that schema has added the name again"
                             .formatted(name, spec.schema()));
             output.accept("Schema: drop " + name);
         }

@@ -37,6 +37,7 @@ import dev.carpool.transport.security.LiveUsers;
 import dev.carpool.transport.security.PublishUsers;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
@@ -144,6 +145,7 @@ final class SimulatedHub implements AutoCloseable {
                 null,
                 null,
                 Map.of(),
+                Set.of(),
                 IntRanges.EMPTY,
                 CommitIndexStore.SiteReports.NONE,
                 false,

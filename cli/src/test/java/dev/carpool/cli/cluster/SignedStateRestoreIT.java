@@ -140,11 +140,49 @@ class SignedStateRestoreIT extends RestoreTestBase {
                 .hasMessageContainingAll("status=409", "drops column sales.amount");
         assertThatThrownBy(() -> confirmRestore(null, false)).hasMessageContaining("drops column sales.amount");
 
+        testing.cluster.stopNode(getNode(COORDINATOR));
+        Path logDirectory =
+                testing.clusterDirectory.getNodeDirectory(COORDINATOR).resolve("data");
+        Files.move(logDirectory, directory.resolve("lost-log"));
+        startUnconfirmed(CENTRAL_NAMES);
+        assertDropIsRefused();
+
         testing.cluster.stopNode(getNode("hub-1"));
         testing.cluster.stopNode(getNode(COORDINATOR));
         restoreNode("hub-1");
         startUnconfirmed(CENTRAL_NAMES);
         confirmRestore(null, false);
+        assertThat(testing.querySum()).isEqualTo(1);
+    }
+
+    @Test
+    void logThatHasMissedTheConfirmationDoesNotRepeatADrop() throws Exception {
+        testing.cluster.stop();
+        for (String name : INITIAL_NAMES) {
+            copyDirectory(testing.clusterDirectory.getNodeDirectory(name), directory.resolve("backup-" + name));
+        }
+        testing.cluster.start();
+        Path schemaFile = testing.clusterDirectory.getSchemaFile();
+        String original = Files.readString(schemaFile);
+        Path reduced = Files.writeString(directory.resolve("next.sql"), original.replace("amount bigint,", ""));
+        new ClusterSchema(testing.clusterDirectory, _ -> {}).setSchema(reduced, Map.of(), false, true);
+        testing.cluster.stop();
+        swapWithBackups(INITIAL_NAMES);
+        Files.writeString(schemaFile, original);
+        startUnconfirmed(INITIAL_NAMES);
+        confirmRestore(null, false);
+        awaitSignedChange("site-0");
+        awaitSignedChange("site-1");
+
+        testing.cluster.stop();
+        swapWithBackups(CENTRAL_NAMES);
+        testing.cluster.startNodes(List.of(getNode("hub-1"), getNode(COORDINATOR)));
+        startUnconfirmed(INITIAL_NAMES);
+        assertDropIsRefused();
+
+        testing.cluster.stop();
+        swapWithBackups(CENTRAL_NAMES);
+        testing.cluster.start();
         assertThat(testing.querySum()).isEqualTo(1);
     }
 
@@ -317,6 +355,22 @@ class SignedStateRestoreIT extends RestoreTestBase {
         confirmRestore(null, false);
 
         assertThat(testing.querySum()).isEqualTo(3);
+    }
+
+    private void assertDropIsRefused() {
+        assertThatThrownBy(() -> testing.send(getNode(COORDINATOR), "/v1/recovery", Map.of("mode", "accept")))
+                .hasMessageContainingAll("status=409", "drops column sales.amount");
+        assertThatThrownBy(() -> confirmRestore(null, false)).hasMessageContaining("drops column sales.amount");
+    }
+
+    /** A directory that is moved keeps its birth times, so it is not taken for a copy when it returns. */
+    private void swapWithBackups(List<String> names) throws IOException {
+        for (String name : names) {
+            Path nodeDirectory = testing.clusterDirectory.getNodeDirectory(name);
+            Path previous = Files.move(nodeDirectory, directory.resolve("previous"));
+            Files.move(directory.resolve("backup-" + name), nodeDirectory);
+            Files.move(previous, directory.resolve("backup-" + name));
+        }
     }
 
     private void assertSuspended() {

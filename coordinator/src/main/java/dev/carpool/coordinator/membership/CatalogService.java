@@ -19,7 +19,7 @@ import dev.carpool.transport.rpc.FindSiteCatalog;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -43,7 +43,7 @@ public final class CatalogService {
 
     private volatile @Nullable String writeFailure;
 
-    private volatile CatalogSnapshot.@Nullable Id loggedId;
+    private volatile Map.@Nullable Entry<CatalogSnapshot, CatalogSnapshot.Id> cachedId;
 
     private final QueryLog log;
     private final LiveTopology topology;
@@ -200,9 +200,17 @@ public final class CatalogService {
         return Math.max(catalog.getSnapshot().version(), hubCatalog == null ? 0 : hubCatalog.version());
     }
 
-    /** Returns the id of the logged catalog that this node has applied. */
     CatalogSnapshot.@Nullable Id getLoggedId() {
-        return loggedId;
+        CatalogSnapshot logged = log.getTable().findCatalog().orElse(null);
+        if (logged == null) {
+            return null;
+        }
+        Map.Entry<CatalogSnapshot, CatalogSnapshot.Id> cached = cachedId;
+        if (cached == null || !cached.getKey().equals(logged)) {
+            cached = Map.entry(logged, logged.computeId());
+            cachedId = cached;
+        }
+        return cached.getValue();
     }
 
     void addHubCatalog(CatalogSnapshot received) {
@@ -212,29 +220,14 @@ public final class CatalogService {
 
     /** Returns a hub's catalog that descends from the logged one. The sites may have applied it, so it must be logged. */
     Optional<CatalogSnapshot> findLostCatalog() {
-        CatalogSnapshot logged = log.getTable().findCatalog().orElse(catalog.getSnapshot());
+        CatalogSnapshot logged = getOwnCatalog();
         return Optional.ofNullable(newestHubCatalog.get())
                 .filter(newest -> newest.version() > logged.version() && newest.descendsFrom(logged.computeId()));
     }
 
-    /** Names the tables and columns of the log that a hub's later catalog has dropped, even if it has added their names again. */
-    List<String> listLostDrops() {
-        CatalogSnapshot logged = log.getTable().findCatalog().orElse(catalog.getSnapshot());
-        return findLostCatalog()
-                .map(later -> SchemaDrops.listDrops(logged.tables(), later))
-                .orElse(List.of());
-    }
-
-    /** Returns whether a hub's later catalog has a drop that an earlier restore may have undone while that hub was down. */
-    boolean hasUnconfirmedDrop() {
-        return findLostCatalog().filter(this::hasUnconfirmedDrop).isPresent();
-    }
-
-    private boolean hasUnconfirmedDrop(CatalogSnapshot lost) {
-        RestoreState state = log.getTable().getRestoreState();
-        long loggedVersion =
-                log.getTable().findCatalog().orElse(catalog.getSnapshot()).version();
-        return state.confirmedTerm() > 0 && lost.hasDropAfter(Math.max(state.confirmedCatalogVersion(), loggedVersion));
+    /** Returns the logged catalog, or the one that a log without a catalog will get. */
+    CatalogSnapshot getOwnCatalog() {
+        return log.getTable().findCatalog().orElse(catalog.getSnapshot());
     }
 
     /** The first leader of a log without a catalog commits its own. One thread calls this, once the log has caught up. */
@@ -250,10 +243,11 @@ public final class CatalogService {
         }
     }
 
-    /** A hub that missed a confirmation may have the very drop that the restore has undone, so that needs another confirmation. */
+    /** A hub that missed a confirmation may have the very drop that the restore has undone, so a hub's drop needs a confirmation. */
     private Command createLostCatalogCommand(CatalogSnapshot lost) {
         RestoreState state = log.getTable().getRestoreState();
-        return hasUnconfirmedDrop(lost)
+        return lost.hasDropAfter(Math.max(
+                        state.confirmedCatalogVersion(), getOwnCatalog().version()))
                 ? new Command.ReportChange(
                         "A hub with catalog_version=" + lost.version(),
                         new ChangeId(state.toLatestChange().version() + 1, 0))
@@ -268,9 +262,6 @@ public final class CatalogService {
         } catch (CarpoolException e) {
             writeFailure = e.getCode() == ErrorCode.IO_ERROR ? e.getMessage() : writeFailure;
             throw e;
-        }
-        if (!Objects.equals(appliedCatalog, logged.orElse(null))) {
-            loggedId = logged.map(CatalogSnapshot::computeId).orElse(null);
         }
         appliedCatalog = logged.orElse(null);
         return logged;

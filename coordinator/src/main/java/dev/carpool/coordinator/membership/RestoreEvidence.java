@@ -8,6 +8,7 @@ import dev.carpool.core.config.ChangeId;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.SiteRestore;
 import dev.carpool.protocol.CommitIndexStore;
+import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -110,6 +111,16 @@ final class RestoreEvidence {
                         && (isLogCurrent || !state.coversChange(change)))
                 .mapToLong(ChangeId::version)
                 .findFirst();
+    }
+
+    /** Returns the catalog that the log had at the newest change, if a node has stored it. */
+    Optional<CatalogSnapshot.Id> findLastLoggedCatalog() {
+        long newestVersion = getNewestVersion();
+        return repliesByHub.values().stream()
+                .flatMap(reply -> reply.loggedCatalogs().stream())
+                .filter(logged -> logged.changeVersion() == newestVersion)
+                .map(CommitIndexStore.LoggedCatalog::id)
+                .min(Comparator.comparingLong(CatalogSnapshot.Id::version));
     }
 
     long getNewestVersion() {

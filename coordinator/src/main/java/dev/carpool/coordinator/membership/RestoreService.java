@@ -6,6 +6,8 @@ import dev.carpool.coordinator.log.RestoreState;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.catalog.CatalogSnapshot;
+import dev.carpool.core.catalog.SchemaDrops;
 import dev.carpool.core.config.LiveTopology;
 import dev.carpool.core.config.Membership;
 import dev.carpool.core.config.NodeAddress;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Ends the suspension of a restored cluster, by starting a new epoch with the nodes that an operator confirms. */
@@ -36,7 +39,7 @@ public final class RestoreService {
      * @param joiningSites those of its sites that snapshots do not cover
      * @param connectedSites the sites whose restores a confirmation would cover
      * @param nodesAhead the nodes that have a change which the log lacks
-     * @param droppedNames the tables and columns of the log that a hub's later catalog drops
+     * @param droppedNames the tables and columns that the confirmation would drop
      */
     public record Status(
             @Nullable String reason,
@@ -88,17 +91,19 @@ public final class RestoreService {
                 newest.joiningSites(),
                 evidence.getConnectedSites(),
                 nodesAhead,
-                catalog.listLostDrops());
+                listRepeatedDrops(getNewestCatalog()));
     }
 
     /**
      * Starts an epoch with the requested nodes. Snapshots cover all its sites at once, since any of them may have joined
-     * after the backup. commitUsers runs before the cluster serves again.
+     * after the backup. commitUsers runs before the cluster serves again. It throws OBJECT_NOT_IN_PREREQUISITE_STATE
+     * if the epoch would drop one of declaredNames, which have the form of {@link SchemaDrops#listNames}.
      */
-    public void confirmRestore(Topology requested, Runnable commitUsers) {
+    public void confirmRestore(Topology requested, Set<String> declaredNames, Runnable commitUsers) {
         Status status = getStatus();
         TopologyChecks.checkChange(status.topology(), requested);
         log.acceptLoss();
+        long catalogVersion = getConfirmedCatalog(declaredNames).version();
         commitUsers.run();
         // The clock lets the epoch supersede the changes that only offline nodes have. If it is behind, such a node
         // suspends the cluster again.
@@ -106,6 +111,7 @@ public final class RestoreService {
                 Math.max(ChronoUnit.MICROS.between(Instant.EPOCH, clock.instant()), evidence.getNewestVersion() + 1);
         startEpoch(
                 version,
+                catalogVersion,
                 requested.planShards(status.topology()),
                 requested.getSiteIds(),
                 true,
@@ -120,25 +126,72 @@ public final class RestoreService {
                     log.findUnavailableReason().orElse("The query log needs no recovery"));
         }
         // The first check keeps a refused request from giving up entries. The second one sees the loaded log.
+        var _ = getAcceptedCatalog();
         var _ = getIntactHubVersion();
         log.acceptLoss();
+        long catalogVersion = getAcceptedCatalog().version();
         long version = getIntactHubVersion() + 1;
         LiveTopology.Versioned newest = getNewestTopology();
         startEpoch(
                 version,
+                catalogVersion,
                 newest.topology(),
                 newest.topology().getSiteIds().subtract(newest.joiningSites()),
                 false,
                 IntRanges.EMPTY);
     }
 
-    private long getIntactHubVersion() {
-        if (catalog.hasUnconfirmedDrop()) {
+    /** Returns the catalog with which a new epoch continues. */
+    private CatalogSnapshot getNewestCatalog() {
+        return catalog.findLostCatalog().orElseGet(catalog::getOwnCatalog);
+    }
+
+    /**
+     * Names the drops of newest that the log did not have at the cluster's latest change. They come from a node that has
+     * missed a restore. If that change's catalog is unknown, every drop that this coordinator lacks may do so.
+     */
+    private List<String> listUndoneDrops(CatalogSnapshot newest) {
+        return evidence.findLastLoggedCatalog()
+                .filter(newest::descendsFrom)
+                .map(id -> SchemaDrops.listDropsAfter(id.version(), newest))
+                .orElseGet(() -> listLostDrops(newest));
+    }
+
+    private List<String> listLostDrops(CatalogSnapshot newest) {
+        return SchemaDrops.listDrops(catalog.getOwnCatalog().tables(), newest);
+    }
+
+    /** Names the drops that a confirmation repeats, even if newest has added their names again. */
+    private List<String> listRepeatedDrops(CatalogSnapshot newest) {
+        return Stream.concat(listLostDrops(newest).stream(), listUndoneDrops(newest).stream())
+                .distinct()
+                .toList();
+    }
+
+    private CatalogSnapshot getConfirmedCatalog(Set<String> declaredNames) {
+        CatalogSnapshot newest = getNewestCatalog();
+        checkNoDrops(listRepeatedDrops(newest).stream()
+                .filter(declaredNames::contains)
+                .toList());
+        return newest;
+    }
+
+    private CatalogSnapshot getAcceptedCatalog() {
+        CatalogSnapshot newest = getNewestCatalog();
+        checkNoDrops(listUndoneDrops(newest));
+        return newest;
+    }
+
+    private static void checkNoDrops(List<String> droppedNames) {
+        if (!droppedNames.isEmpty()) {
             throw new CarpoolException(
                     ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                    "A hub has a later schema that drops %s, which an earlier restore may have undone. %s"
-                            .formatted(String.join(", ", catalog.listLostDrops()), QueryLog.RESTORE_ADVICE));
+                    "A node has a later schema that drops %s, which a restore may have undone. %s"
+                            .formatted(String.join(", ", droppedNames), QueryLog.RESTORE_ADVICE));
         }
+    }
+
+    private long getIntactHubVersion() {
         return evidence.findIntactHubVersion(log.getTable().getRestoreState())
                 .orElseThrow(() -> new CarpoolException(
                         ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE,
@@ -156,7 +209,12 @@ public final class RestoreService {
     }
 
     private void startEpoch(
-            long minVersion, Topology requested, IntRanges sites, boolean confirmsSites, IntRanges removedSites) {
+            long minVersion,
+            long catalogVersion,
+            Topology requested,
+            IntRanges sites,
+            boolean confirmsSites,
+            IntRanges removedSites) {
         Optional<Membership> current = log.getTable().findMembership();
         List<NodeAddress> leaving =
                 current.map(logged -> logged.getCoordinatorsOutside(requested)).orElse(List.of());
@@ -168,7 +226,7 @@ public final class RestoreService {
                 removedSites,
                 clock.millis() * 1000,
                 confirmsSites ? evidence.getSiteRestores() : Set.of(),
-                catalog.getNewestVersion()));
+                catalogVersion));
         RestoreState result = log.getTable().getRestoreState();
         if (result.nonces().getFirst() != change.nonce()) {
             throw new CarpoolException(

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Names what a schema change drops. */
@@ -43,6 +44,21 @@ public final class SchemaDrops {
                         Stream.of("table " + table.declaredName()),
                         table.columns().stream()
                                 .map(column -> "column %s.%s".formatted(table.declaredName(), column.declaredName()))))
+                .toList();
+    }
+
+    /** Lists the tables and columns of earlierVersion that catalog has dropped since, in the form of {@link #listDrops}. */
+    public static List<String> listDropsAfter(long earlierVersion, CatalogSnapshot catalog) {
+        Predicate<String> isDropped = key -> catalog.dropVersions().getOrDefault(key, 0L) > earlierVersion;
+        return Stream.concat(catalog.tables().stream(), catalog.droppedTables().stream())
+                .filter(table -> table.addedVersion() <= earlierVersion)
+                .flatMap(table -> isDropped.test(CatalogSnapshot.getDropKey(table))
+                        ? Stream.of("table " + table.declaredName())
+                        : table.droppedColumns().stream()
+                                .filter(column -> column.addedVersion() <= earlierVersion
+                                        && isDropped.test(CatalogSnapshot.getDropKey(table, column)))
+                                .map(column -> "column %s.%s".formatted(table.declaredName(), column.declaredName())))
+                .distinct()
                 .toList();
     }
 

@@ -45,13 +45,15 @@ public final class RestoreRoutes {
      * The nodes and users with which the cluster continues.
      *
      * @param laterNames the users that were added after the backup, so that a restored user of such a name is another one
+     * @param declaredNames the tables and columns of the operator's schema file, which must not be dropped
      */
     public record Confirmation(
             Topology topology,
             List<User> users,
-            @JsonSetter(nulls = Nulls.AS_EMPTY) Set<String> laterNames) {
+            @JsonSetter(nulls = Nulls.AS_EMPTY) Set<String> laterNames,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) Set<String> declaredNames) {
         public Confirmation(Topology topology, List<User> users) {
-            this(topology, users, Set.of());
+            this(topology, users, Set.of(), Set.of());
         }
     }
 
@@ -88,6 +90,7 @@ public final class RestoreRoutes {
         AtomicLong usersVersion = new AtomicLong();
         restores.confirmRestore(
                 confirmation.topology(),
+                confirmation.declaredNames(),
                 () -> usersVersion.set(services.users().confirmUsers(confirmation.users(), confirmation.laterNames())));
         services.audit()
                 .recordEvent(

@@ -45,7 +45,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,7 +80,7 @@ final class SiteConnections implements ConnectionListener {
     private volatile Map<Integer, Map<String, TableStatistics>> statistics = Map.of();
 
     /** Null in a hub without coordinators. */
-    private volatile @Nullable Supplier<CompletableFuture<CatalogSnapshot.Id>> loggedCatalogId;
+    private volatile @Nullable Function<RpcConnection, CompletableFuture<CatalogSnapshot.Id>> loggedCatalogId;
 
     /** A site's confirmation of a version, on this hub's clock. */
     record ConfirmedReport(long incarnation, long completeAtNanos, ChangeReport report) {}
@@ -300,18 +299,18 @@ final class SiteConnections implements ConnectionListener {
         return Optional.ofNullable(siteIdsByName.get(connection.getPeerName())).map(channels::get);
     }
 
-    void setLoggedCatalogId(Supplier<CompletableFuture<CatalogSnapshot.Id>> supplier) {
+    void setLoggedCatalogId(Function<RpcConnection, CompletableFuture<CatalogSnapshot.Id>> supplier) {
         loggedCatalogId = supplier;
     }
 
     /** A site deletes dropped values at once, so it gets a drop only if the leader's log has it now. */
-    private CompletableFuture<?> checkDrops(CatalogSnapshot snapshot, long siteVersion) {
-        Supplier<CompletableFuture<CatalogSnapshot.Id>> supplier = loggedCatalogId;
+    private CompletableFuture<?> checkDrops(RpcConnection connection, CatalogSnapshot snapshot, long siteVersion) {
+        Function<RpcConnection, CompletableFuture<CatalogSnapshot.Id>> supplier = loggedCatalogId;
         if (supplier == null || !snapshot.hasDropAfter(siteVersion)) {
             return CompletableFuture.completedFuture(true);
         }
         CatalogSnapshot.Id id = snapshot.computeId();
-        return supplier.get()
+        return supplier.apply(connection)
                 .orTimeout(HANDSHAKE_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
                 .thenAccept(loggedId -> {
                     if (!loggedId.equals(id)) {
@@ -334,7 +333,10 @@ final class SiteConnections implements ConnectionListener {
                     .join();
             CatalogSnapshot snapshot = catalog.getSnapshot();
             PublishCatalog.send(
-                            connection, snapshot, HANDSHAKE_TIMEOUT, siteVersion -> checkDrops(snapshot, siteVersion))
+                            connection,
+                            snapshot,
+                            HANDSHAKE_TIMEOUT,
+                            siteVersion -> checkDrops(connection, snapshot, siteVersion))
                     .join();
             var _ = SignedState.CATALOG.exchangeValue(connection, tls, snapshot);
             reply = connection

@@ -12,6 +12,7 @@ import dev.carpool.transport.protocol.LinkProtocol;
 import dev.carpool.transport.protocol.ListSiteMarks;
 import dev.carpool.transport.rpc.Empty;
 import dev.carpool.transport.rpc.RpcCaller;
+import dev.carpool.transport.rpc.RpcConnection;
 import dev.carpool.transport.rpc.RpcHandlers;
 import java.io.IOException;
 import java.util.Optional;
@@ -21,7 +22,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -126,7 +126,7 @@ public final class SiteLinks implements AutoCloseable {
     }
 
     /** Sets the source of the id of the query log's catalog. Call it before the hub listens. */
-    public void setLoggedCatalogId(Supplier<CompletableFuture<CatalogSnapshot.Id>> supplier) {
+    public void setLoggedCatalogId(Function<RpcConnection, CompletableFuture<CatalogSnapshot.Id>> supplier) {
         sites.setLoggedCatalogId(supplier);
     }
 

@@ -51,9 +51,13 @@ public final class SignedState<T> {
     private final Class<T> type;
     private final ToLongFunction<T> versionFunction;
 
-    /** The log's latest change, and the id of the site's restore that an operator has confirmed, or 0. */
+    /**
+     * The log's latest change, and the id of the site's restore that an operator has confirmed, or 0.
+     *
+     * @param catalogId that of the log's catalog at this change; null if unknown
+     */
     @JsonIgnoreProperties("confirms_restore")
-    public record SiteChange(ChangeId change, long confirmedRestoreId) {}
+    public record SiteChange(ChangeId change, long confirmedRestoreId, CatalogSnapshot.@Nullable Id catalogId) {}
 
     /** A site's signed change, and the id of its restore that awaits a confirmation, or 0. */
     public record SiteReport(Optional<SiteChange> signedChange, long restoreId) {}

@@ -106,7 +106,7 @@ class SignedStateTest {
     }
 
     private static SignedState.SiteChange createChange(long version) {
-        return new SignedState.SiteChange(new ChangeId(version, 1), 0);
+        return new SignedState.SiteChange(new ChangeId(version, 1), 0, null);
     }
 
     private NodeConfig createSiteConfig() {
