@@ -12,6 +12,8 @@
 
 **Cost:** One permanent entry for each attribute that was ever reduced, and for each grant that was ever repeated. The latter count towards an analyst's 5,000. The log remembers up to 200,000 revoked grants.
 
-**What remains:** A role whose password has changed returns without `LOGIN`, which would admit the LDAP entry of its name. A defined user with a later `NOINHERIT` lacks the memberships that it could still set. Revocations of earlier releases have no registers.
+**What remains:** A role whose password has changed returns without `LOGIN`, which would admit the LDAP entry of its name. Revocations of earlier releases have no registers.
+
+**A changed promise:** The manual once said that a narrowed role returns without its grants, members and `LOGIN`. That takes rights which both clusters had, so the two rules cannot both hold. Such a role now reads the sites that both allowed, and no row of another. A dropped role still returns with nothing. `RolesIT` checks both.
 
 **Test:** `UserIdentityTest.restoredRolesKeepWhatWasGrantedAgainOrOnlyNarrowed`, which failed before, `restoreGivesTheRightsOfBothClustersInAnyOrderOfReports` and `repeatedGrantOfAChangedViewDoesNotRestoreTheEarlierOne`.

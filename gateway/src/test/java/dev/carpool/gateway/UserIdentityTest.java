@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.carpool.coordinator.log.QueryTable;
 import dev.carpool.coordinator.log.ViewState;
 import dev.carpool.coordinator.roles.Role;
+import dev.carpool.coordinator.roles.RoleDirectory;
 import dev.carpool.coordinator.roles.RoleState;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.Json;
@@ -26,6 +27,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -135,8 +137,45 @@ class UserIdentityTest {
                     .map(grant -> grant.permission().grantee() + " "
                             + grant.permission().kind())
                     .containsExactlyInAnyOrder(
-                            "readers SOURCE_TABLE", "partner VIEW", "ann VIEW", "bob SCHEMA", "bob SAVED_TABLE");
+                            "alex ROLE",
+                            "readers SOURCE_TABLE",
+                            "partner VIEW",
+                            "ann VIEW",
+                            "bob SCHEMA",
+                            "bob SAVED_TABLE");
+            assertThat(canReadItems(backup.applyRevocations(revocations, 0), "alex"))
+                    .isFalse();
             assertThat(current.applyRevocations(revocations, 0).grants()).hasSameSizeAs(backup.grants());
+        }
+    }
+
+    @Test
+    void restoredUserWithALaterNoInheritKeepsItsMembershipsAndGrants() throws SQLException {
+        createOwner();
+        try (Connection operator = connect("operator", "operator")) {
+            RoleState withoutAttributes = getTable().getRoles();
+            execute(operator, "ALTER ROLE alex NOINHERIT");
+            Revocations narrowed = getTable().getUsers().revocations();
+            execute(operator, "ALTER ROLE alex INHERIT");
+            Revocations widened = getTable().getUsers().revocations();
+            RoleState withAttributes = getTable().getRoles();
+            execute(operator, "ALTER ROLE alex NOINHERIT");
+
+            for (RoleState backup : List.of(withoutAttributes, withAttributes)) {
+                RoleState restored =
+                        backup.applyRevocations(getTable().getUsers().revocations(), 0);
+                assertThat(restored.grants()).isEqualTo(withoutAttributes.grants());
+                assertThat(canReadItems(restored, "alex")).isFalse();
+            }
+            assertThat(canReadItems(
+                            withoutAttributes.applyRevocations(narrowed, 0).applyRevocations(widened, 0), "alex"))
+                    .isTrue();
+
+            assertThat(putUsers(listUsers())).isEqualTo(200);
+            assertThat(putUsers(listUsers(createUser("alex", "second")))).isEqualTo(200);
+            execute(operator, "GRANT readers TO alex");
+            execute(operator, "ALTER ROLE partner PASSWORD 'other'");
+            assertThat(runQuery("alex", "second", "SELECT count(*) FROM items")).isEqualTo("[250]");
         }
     }
 
@@ -282,6 +321,22 @@ class UserIdentityTest {
         }
     }
 
+    @Test
+    void verifiersWithManyIterationsDisplaceNoneOfTheLastHundredPasswords() throws SQLException {
+        try (Connection operator = connect("operator", "operator")) {
+            execute(operator, "CREATE USER sam PASSWORD 'leaked'");
+            for (int index = 0; index < 100; index++) {
+                String verifier = Credentials.createVerifier("password" + index).replace("$4096:", "$100000:");
+                execute(operator, "ALTER ROLE sam PASSWORD '%s'".formatted(verifier));
+            }
+
+            assertThat(getSqlState(operator, "ALTER ROLE sam PASSWORD 'leaked'"))
+                    .isEqualTo("22023");
+            assertThat(getTable().getRoles().findLoginRole("sam").orElseThrow().revokedVerifiers())
+                    .hasSize(5);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"DROP TABLE private.pay", "DROP SCHEMA private CASCADE"})
     void resultOfAMovedTableStaysClosedAfterItsDrop(String dropSql) throws SQLException {
@@ -332,6 +387,13 @@ class UserIdentityTest {
         assertThat(runQuery("operator", "operator", "CREATE ROLE readers")).isEqualTo("00000");
 
         assertThat(getTable().getUsers().toUserList().users()).isEqualTo(listUsers());
+    }
+
+    private boolean canReadItems(RoleState state, String userName) {
+        return new RoleDirectory(state, 0, getLiveUsers().get().users(), Set.of())
+                .getRights(userName)
+                .getGranteeNames()
+                .contains("readers");
     }
 
     private static List<String> listGrantees(RoleState state) {

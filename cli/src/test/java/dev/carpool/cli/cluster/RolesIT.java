@@ -95,12 +95,17 @@ class RolesIT extends RestoreTestBase {
         List<String> restoredNames = List.of("hub-1", COORDINATOR);
         executeAsOperator("""
                 CREATE USER kept PASSWORD 'kept'; CREATE USER revoked PASSWORD 'revoked'; CREATE USER leaked PASSWORD 'leaked';
-                CREATE ROLE wide; CREATE USER narrowed PASSWORD 'narrowed' IN ROLE wide; GRANT SELECT ON sales TO kept, revoked, wide""");
+                CREATE ROLE wide; CREATE USER narrowed PASSWORD 'narrowed' IN ROLE wide; GRANT SELECT ON sales TO kept, revoked, wide;
+                CREATE USER overlapping PASSWORD 'overlapping' SITES (1, 2); CREATE USER moved PASSWORD 'moved' SITES (9);
+                CREATE USER dropped PASSWORD 'dropped'; CREATE USER member PASSWORD 'member' IN ROLE dropped;
+                GRANT SELECT ON sales TO overlapping, moved, dropped""");
         for (String name : restoredNames) {
             backUpNode(name);
         }
         executeAsOperator(
                 "REVOKE SELECT ON sales FROM revoked; ALTER ROLE leaked PASSWORD 'new'; ALTER ROLE wide SITES (9)");
+        executeAsOperator(
+                "ALTER ROLE overlapping SITES (1, 3); ALTER ROLE moved SITES (1); DROP OWNED BY dropped; DROP ROLE dropped");
         while (!readRevocations("site-1").equals(readRevocations(COORDINATOR))) {
             Thread.sleep(100);
         }
@@ -116,12 +121,22 @@ class RolesIT extends RestoreTestBase {
 
         try (Connection kept = connect("kept");
                 Connection revoked = connect("revoked");
-                Connection narrowed = connect("narrowed")) {
+                Connection narrowed = connect("narrowed");
+                Connection overlapping = connect("overlapping");
+                Connection moved = connect("moved");
+                Connection member = connect("member")) {
             assertThat(TestingCluster.queryLong(kept, SUM)).isEqualTo(1);
             assertThatThrownBy(() -> TestingCluster.queryLong(revoked, SUM)).hasMessageContaining("does not exist");
             assertThat(TestingCluster.queryLong(narrowed, "SELECT count(*) FROM sales"))
                     .isZero();
+            assertThat(TestingCluster.queryLong(moved, "SELECT count(*) FROM sales"))
+                    .isZero();
+            assertThat(TestingCluster.queryLong(overlapping, SUM)).isEqualTo(1);
+            assertThatThrownBy(() -> TestingCluster.queryLong(member, SUM)).hasMessageContaining("does not exist");
+            assertThat(TestingCluster.queryLong(member, "SELECT count(*) FROM pg_auth_members"))
+                    .isZero();
         }
+        assertThatThrownBy(() -> connect("dropped")).hasMessageContaining("password authentication failed");
         assertThatThrownBy(() -> connect("leaked")).hasMessageContaining("password authentication failed");
     }
 

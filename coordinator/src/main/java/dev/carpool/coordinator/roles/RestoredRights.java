@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -37,9 +38,16 @@ public record RestoredRights(Map<String, Role> rolesByName, List<Grant> grants) 
         Map<String, Role> withheldRoles = new TreeMap<>();
         Set<String> revokedNames = new HashSet<>();
         Set<String> namesWithoutGroup = new HashSet<>();
-        for (Role current : state.rolesByName().values()) {
+        Set<String> nonInheritingNames = findNonInheritingMembers(state, revocations);
+        Map<String, Role> currentRoles = new TreeMap<>(state.rolesByName());
+        nonInheritingNames.forEach(name -> currentRoles.computeIfAbsent(name, _ -> new Role.Builder(name).build()));
+        for (Role current : currentRoles.values()) {
             Role backup = rolesByName.getOrDefault(current.name(), current);
             Role.Builder next = limitRole(backup, revocations);
+            // A role with an id is no defined user, although one had its name.
+            if (backup.id() == 0 && nonInheritingNames.contains(backup.name())) {
+                next.inherits = false;
+            }
             if (backup.serial() != 0 && revocations.containsKey(backup.getRevocationKey())) {
                 revokedNames.add(backup.name());
                 next.serial++;
@@ -72,6 +80,19 @@ public record RestoredRights(Map<String, Role> rolesByName, List<Grant> grants) 
                 new RoleState.Change(
                         0, storedRoles, Set.of(), addedGrants, removedPermissions, null, Set.of(), List.of(), Set.of()),
                 new RestoredRights(withheldRoles, withheldGrants));
+    }
+
+    /** Returns the members of roles whose names last belonged to a defined user with NOINHERIT. */
+    private Set<String> findNonInheritingMembers(RoleState state, Revocations revocations) {
+        return Stream.concat(state.grants().stream(), grants.stream())
+                .map(Grant::permission)
+                .filter(Permission::isMembership)
+                .map(Permission::grantee)
+                .distinct()
+                .filter(name -> revocations
+                        .findRegisterValue(RoleRegister.getUserInheritKey(name))
+                        .equals(Optional.of("false")))
+                .collect(Collectors.toSet());
     }
 
     private static Role.Builder limitRole(Role role, Revocations revocations) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,8 +41,10 @@ public record Role(
         int revocationCount,
         long id,
         @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> revokedVerifiers) {
-    /** Bounds the time to compare a new password with the revoked ones. It is 100 verifiers with PostgreSQL's 4,096 iterations. */
-    private static final int MAX_REVOKED_ITERATION_COUNT = 409_600;
+    private static final int MAX_REVOKED_VERIFIER_COUNT = 100;
+
+    /** Bounds the time to compare a new password with the verifiers for which a client has chosen more iterations than the default. */
+    private static final int MAX_COSTLY_ITERATION_COUNT = 409_600;
 
     /** A mutable copy of a role. */
     static final class Builder {
@@ -73,14 +76,17 @@ public record Role(
         }
 
         void addRevokedVerifier(String revoked) {
-            List<String> verifiers = new ArrayList<>(revokedVerifiers);
-            verifiers.addFirst(revoked);
-            while (verifiers.stream()
-                            .mapToLong(verifier ->
-                                    Math.max(4096, ScramVerifier.parse(verifier).iterations()))
-                            .sum()
-                    > MAX_REVOKED_ITERATION_COUNT) {
-                verifiers.removeLast();
+            List<String> verifiers = new ArrayList<>();
+            long costlyIterationCount = 0;
+            for (String verifier : Stream.concat(Stream.of(revoked), revokedVerifiers.stream())
+                    .limit(MAX_REVOKED_VERIFIER_COUNT)
+                    .toList()) {
+                int iterationCount = ScramVerifier.parse(verifier).iterations();
+                boolean isCostly = iterationCount > ScramVerifier.ITERATIONS;
+                costlyIterationCount += isCostly ? iterationCount : 0;
+                if (!isCostly || costlyIterationCount <= MAX_COSTLY_ITERATION_COUNT) {
+                    verifiers.add(verifier);
+                }
             }
             revokedVerifiers = List.copyOf(verifiers);
         }

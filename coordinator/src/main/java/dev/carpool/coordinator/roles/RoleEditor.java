@@ -188,7 +188,6 @@ public final class RoleEditor {
         boolean isDefinedUser = directory.findDefinedUser(role.name).isPresent();
         boolean hasLostGroup = old.ldapGroup() != null && !old.ldapGroup().equals(role.ldapGroup);
         if (isDefinedUser && role.build().isNarrowerThan(old)) {
-            revokedKeys.add(old.getRevocationKey());
             role.serial = createSerial();
         } else if (!isDefinedUser && rolesByName.containsKey(role.name)) {
             for (RoleRegister register : RoleRegister.values()) {
@@ -199,10 +198,8 @@ public final class RoleEditor {
                 }
             }
         }
-        if (isDefinedUser && old.inherits() && !role.inherits) {
-            // A backup may have no attributes of this user that a revocation could name.
-            reissueGrants(permission ->
-                    permission.isMembership() && permission.grantee().equals(role.name));
+        if (isDefinedUser && old.inherits() != role.inherits) {
+            recordUserInheritance(role.name, role.inherits);
         }
         if (old.canLogin() && !role.canLogin) {
             revokedKeys.add(old.getLoginRevocationKey());
@@ -249,6 +246,10 @@ public final class RoleEditor {
             Grant grant = createGrant(permission, ownerName);
             getGrants(permission.grantee()).put(permission, grant);
             addedGrants.put(permission, grant);
+            if (permission.isMembership() && directory.isDefinedName(permission.grantee())) {
+                // The register may be that of a removed user of this name.
+                recordUserInheritance(permission.grantee(), editRole(permission.grantee()).inherits);
+            }
             if (grant.firstSerial() != 0) {
                 writeRegister(grant.getRegisterKey(), Grant.GRANTED);
             }
@@ -329,6 +330,15 @@ public final class RoleEditor {
         transferredIds.add(objectId);
         if (!directory.isOperator(previousOwnerName)) {
             revokedKeys.add(directory.getState().getOwnershipKey(objectId));
+        }
+    }
+
+    private void recordUserInheritance(String userName, boolean inherits) {
+        String key = RoleRegister.getUserInheritKey(userName);
+        String value = String.valueOf(inherits);
+        if (!value.equals(registerValuesByKey.getOrDefault(
+                key, loggedRevocations.findRegisterValue(key).orElse("true")))) {
+            writeRegister(key, value);
         }
     }
 

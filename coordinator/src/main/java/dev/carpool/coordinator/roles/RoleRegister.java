@@ -16,6 +16,11 @@ enum RoleRegister {
         return role.getRevocationKey() + " " + name();
     }
 
+    /** Returns the key of a defined user's {@link #INHERIT}. A backup may have no {@link Role} of that user, and so no serial. */
+    static String getUserInheritKey(String userName) {
+        return "user inherit " + userName;
+    }
+
     String formatValue(Role role) {
         return switch (this) {
             case SITES ->

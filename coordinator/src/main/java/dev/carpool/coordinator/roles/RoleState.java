@@ -127,7 +127,9 @@ public record RoleState(
         roles.keySet().removeAll(change.droppedNames());
         for (Role role : change.storedRoles()) {
             Role old = roles.put(role.name(), role);
-            if (old == null ? role.serial() != 0 : old.serial() != role.serial() || role.isNarrowerThan(old)) {
+            if (old == null
+                    ? role.serial() != 0 || !role.inherits()
+                    : old.serial() != role.serial() || role.isNarrowerThan(old)) {
                 narrowedNames.add(role.name());
             }
             if (old == null && change.narrowedNames() != null) {

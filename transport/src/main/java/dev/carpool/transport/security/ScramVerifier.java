@@ -17,7 +17,7 @@ import javax.crypto.spec.SecretKeySpec;
 
 /** A SCRAM-SHA-256 password verifier (RFC 7677). Its text form is PostgreSQL's. */
 public final class ScramVerifier {
-    private static final int ITERATIONS = 4096;
+    public static final int ITERATIONS = 4096;
     private static final Pattern FORMAT = Pattern.compile("SCRAM-SHA-256\\$(\\d{1,9}):([^$]+)\\$([^:]+):(.+)");
 
     private final int iterations;
