@@ -8,7 +8,7 @@
 
 **Fix:** A transaction is acknowledged after an fsync of that file.
 
-**What failed on the way:** Nothing.
+**What failed on the way:** A failed write or fsync was only logged, as a review found. The site now writes the whole file again from memory, since a second fsync can succeed without the data. Until that succeeds, a transaction and its retries get an error, although it is applied. A restart before then forgets its token.
 
 **Cost:** A second fsync for each transaction of an embedded site. Concurrent ones share it. The table compares 4b4bc3cf with 1dfea8c0, so it includes the other changes between them.
 Each transaction had 10 rows. The builds ran alternately, three times each, on four cores of a loaded machine.
@@ -20,4 +20,4 @@ Each transaction had 10 rows. The builds ran alternately, three times each, on f
 
 So a commit takes about 1 ms longer and 0.5 ms more CPU time. A slower disk adds one fsync's time.
 
-**Test:** `SiteNodeTest.synchronizesTheTokenOfACommitBeforeItsReply`.
+**Test:** `SiteNodeTest.synchronizesTheTokenOfACommitBeforeItsReply`, and `CommitAuditTest.synchronizationFailsUntilAFailedRecordIsOnTheDisk`, which failed before.

@@ -38,6 +38,9 @@ final class CommitAudit {
     private int appendedCount;
     private volatile boolean isLinkDurable;
 
+    /** Set after a failed write or fsync. A later fsync may succeed although the kernel has discarded the data. */
+    private volatile boolean needsRewrite;
+
     /** Consecutive commits of one token. */
     record CommitRange(String tokenSha256, String user, long firstVersion, long lastVersion, long commitCount) {
         CommitRange merge(CommitRange other) {
@@ -63,7 +66,7 @@ final class CommitAudit {
         updateRevocations(users);
     }
 
-    /** Makes the recorded commits durable. It holds no lock, so concurrent commits share an fsync. It never fails. */
+    /** Makes the recorded commits durable. It holds no lock, so concurrent commits share an fsync. It throws as {@link #repairFile} does. */
     void synchronizeFile() {
         try (FileChannel channel = FileChannel.open(file)) {
             channel.force(false);
@@ -73,6 +76,21 @@ final class CommitAudit {
             }
         } catch (IOException e) {
             LOGGER.warn("Cannot synchronize {}: {}", file, e.toString());
+            needsRewrite = true;
+        }
+        repairFile();
+    }
+
+    /** Writes the file again if it may lack a recorded commit, or throws IO_ERROR or DISK_FULL. */
+    void repairFile() {
+        if (needsRewrite) {
+            synchronized (this) {
+                try {
+                    compactFile();
+                } catch (IOException e) {
+                    throw DurableFiles.translate(e, file);
+                }
+            }
         }
     }
 
@@ -88,6 +106,7 @@ final class CommitAudit {
             }
         } catch (IOException e) {
             LOGGER.warn("Cannot write {}: {}", file, e.toString());
+            needsRewrite = true;
         }
         // The token may have been revoked during the commit.
         reportRevokedTokens();
@@ -144,6 +163,7 @@ final class CommitAudit {
         rangesByToken.replaceAll((_, ranges) -> mergeRanges(ranges));
         JsonLines.replaceRecords(
                 file, rangesByToken.values().stream().flatMap(List::stream).toList());
+        needsRewrite = false;
     }
 
     /** Merges old ranges, so that their number is logarithmic in that of the commits. */

@@ -222,6 +222,8 @@ public final class EmbeddedSource implements SiteSource {
                         }
                         return newVersion;
                     });
+            // A retry must not acknowledge a commit whose record has failed.
+            commitAudit.repairFile();
             Metrics.timer("carpool.site.commit").record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
             return new CommitResponse(version);
         } finally {

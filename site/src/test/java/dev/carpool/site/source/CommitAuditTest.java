@@ -1,7 +1,10 @@
 package dev.carpool.site.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.NodeConfig;
 import dev.carpool.core.config.Role;
 import dev.carpool.core.config.Settings;
@@ -70,6 +73,25 @@ final class CommitAuditTest {
 
         assertThat(Long.parseLong(events.getFirst().replaceAll(".*later_commit_count=(\\d+).*", "$1")))
                 .isBetween(32_000L, 32_500L);
+    }
+
+    @Test
+    void synchronizationFailsUntilAFailedRecordIsOnTheDisk() throws IOException {
+        CommitAudit audit = openAudit(openUsers());
+        Path obstacle = Files.createDirectories(directory.resolve("commits/obstacle"));
+        audit.recordCommit(TILL.tokenSha256(), "till", 20);
+
+        assertThatThrownBy(audit::synchronizeFile)
+                .isInstanceOfSatisfying(
+                        CarpoolException.class,
+                        error -> assertThat(error.getCode()).isEqualTo(ErrorCode.IO_ERROR));
+        Files.delete(obstacle);
+        Files.delete(directory.resolve("commits"));
+        audit.synchronizeFile();
+
+        openUsers().update(USERS.replaceUsers(15, List.of(OTHER)));
+        openAudit(openUsers());
+        assertThat(events).singleElement().asString().contains("later_commit_count=1,");
     }
 
     private CommitAudit openAudit(LiveUsers users) {
