@@ -9,8 +9,8 @@
 **Fix:** It remembers the address that the cluster first gave for each hub, also across restarts. Once the cluster gives another, it dials that one.
 A site that has missed the removal sees it in the hub's time of addition, which its topology and its `node.json` now have.
 
-**What failed on the way:** A site receives no topology before the first change, so a hub whose removal is that change counts by its configured address. The first test of a missed removal had the same input as that of a proxy, so no fix could pass both. A repeated `cluster configure` then dropped the times, so a site bypassed its proxy for an added hub; it now keeps them. Dialing both addresses was rejected, since it would bypass a proxy.
+**What failed on the way:** A site receives no topology before the first change, so a hub whose removal is that change counts by its configured address. The first test of a missed removal had the same input as that of a proxy, so no fix could pass both. A repeated `cluster configure` then dropped the times, so a site bypassed its proxy for an added hub; it now keeps them. An earlier release wrote no times at all, with the same effect after an upgrade; the addresses in its stored topology now count as the first ones. Dialing both addresses was rejected, since it would bypass a proxy.
 
-**Cost:** A site that needs a proxy for the new hub needs a new `node.json` from `cluster apply`. So does one whose `node.json` of an earlier release has a proxy for an added hub.
+**Cost:** A site that needs a proxy for the new hub needs a new `node.json` from `cluster apply`. So does one that first starts on an earlier release's `node.json` with a proxy for an added hub, and one that already dialed an old address before the upgrade.
 
-**Test:** `LiveTopologyTest`. `dialsTheNewAddressAfterMissingTheRemoval` fails without the times of addition.
+**Test:** `LiveTopologyTest`. `dialsTheNewAddressAfterMissingTheRemoval` fails without the times of addition, and `keepsTheProxyOfAnAddedHubInTheFilesOfAnEarlierRelease` without the stored addresses.

@@ -167,6 +167,13 @@ public final class LiveTopology {
 
     private Versioned mergeSaved(Content content) {
         Versioned received = content.received();
+        if (content.firstHubs().isEmpty()) {
+            // An earlier release stored no first addresses, and wrote no times of addition into a site's node.json.
+            received.topology().hubs().stream()
+                    .filter(hub -> getAdditionTime(configured, hub) == 0
+                            && Topology.getNames(configured.hubs()).contains(hub.name()))
+                    .forEach(hub -> firstHubs.put(hub.name(), hub));
+        }
         if (content.configured().equals(configured)) {
             firstHubs.putAll(content.firstHubs());
             return received;

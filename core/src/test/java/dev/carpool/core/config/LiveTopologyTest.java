@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.CatalogSnapshot;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,6 +57,20 @@ class LiveTopologyTest {
     }
 
     @Test
+    void keepsTheProxyOfAnAddedHubInTheFilesOfAnEarlierRelease() throws IOException {
+        Topology configured = createTopology(PROXY);
+        new NodeStateFile<>(createConfig(configured), "topology", LiveTopology.Content.class)
+                .write(new LiveTopology.Content(
+                        configured, new LiveTopology.Versioned(2, createTopology(FIRST)), Map.of()));
+
+        openTopology().update(new LiveTopology.Versioned(3, createTopologyWithAddedHub(FIRST)));
+        assertThat(openTopology().getDialedAddress(FIRST)).isEqualTo(PROXY);
+
+        openTopology().update(new LiveTopology.Versioned(5, createTopologyWithAddedHub(SECOND)));
+        assertThat(openTopology().getDialedAddress(SECOND)).isEqualTo(SECOND);
+    }
+
+    @Test
     void storedVersionOfAnEarlierReleaseGetsItsJoiningSites() {
         LiveTopology.Versioned earlier = new LiveTopology.Versioned(1, createTopology(FIRST));
         openTopology().update(earlier);
@@ -95,7 +110,11 @@ class LiveTopologyTest {
     }
 
     private LiveTopology openTopology(Topology configured) {
-        return new LiveTopology(new NodeConfig(
+        return new LiveTopology(createConfig(configured));
+    }
+
+    private NodeConfig createConfig(Topology configured) {
+        return new NodeConfig(
                 "site-1",
                 Role.SITE,
                 1,
@@ -109,6 +128,6 @@ class LiveTopologyTest {
                 List.of(),
                 new CatalogSnapshot(0, List.of(), List.of()),
                 configured,
-                Settings.EMPTY));
+                Settings.EMPTY);
     }
 }
