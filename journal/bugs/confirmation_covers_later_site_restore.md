@@ -12,4 +12,7 @@
 
 **Cost:** A restored site that is offline at the confirmation needs another one, or its own `accept`. It cannot be told from one that is restored later. The command names the offline sites, after waiting until none has connected for 5 s. `cluster up` asks for the confirmation only when no site is queued, so one command suffices on one machine.
 
+**Why no fix covers an offline site:** In one run, a stopped site is restored before the confirmation. In another, it is intact then, commits offline, and is replaced afterwards by a copy that was made earlier.
+It starts with the same files and the same clock in both, and no other node has seen a difference. Serving in the first run therefore serves in the second, which loses acknowledged commits without a word. Only the operator knows which run it is, and a second confirmation says so.
+
 **Test:** `SignedStateRestoreIT.confirmationDoesNotCoverACopyThatIsLaterRenamedIntoPosition`, which failed before, and `StoreRestoreTest.clusterConfirmationCoversOnlyTheReportedRestore`.

@@ -11,6 +11,7 @@ import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.config.ChangeId;
 import dev.carpool.core.config.Membership;
+import dev.carpool.core.config.SiteRestore;
 import dev.carpool.core.config.User;
 import dev.carpool.core.query.Namespace;
 import dev.carpool.core.query.SavedTable;
@@ -564,6 +565,11 @@ public final class QueryTable {
         Command.ChangeMembership change = confirmation.change();
         if (change.expectedVersion() == getMembershipVersion()) {
             changeMembership(change);
+            if (membership != null && !confirmation.siteRestores().isEmpty()) {
+                membership = membership.addRestoredSites(
+                        IntRanges.from(confirmation.siteRestores().stream().mapToInt(SiteRestore::siteId)),
+                        takeChangeVersion() - 1);
+            }
             restoreState = restoreState.startEpoch(confirmation, term);
             redefinitions =
                     redefinitions.raiseMinVersion(Math.max(confirmation.confirmedAtMicros(), latestAnsweredVersion));

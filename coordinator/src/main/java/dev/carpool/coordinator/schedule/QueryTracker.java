@@ -341,11 +341,24 @@ final class QueryTracker {
         }
     }
 
+    /** A hub that has missed the restore of an offline site holds that site's lost history, at a version before the restore. */
+    private Failure discardLostVersion(Failure failure) {
+        if (failure.unavailableSites().isEmpty() || failure.readableVersion() == 0) {
+            return failure;
+        }
+        long restoreVersion = membership.getRestoreVersion(
+                failure.unavailableSites().union(cluster.getOutages().getUnavailableSites()));
+        return failure.readableVersion() < restoreVersion
+                ? Failure.ofUnavailableSites(failure.unavailableSites(), 0)
+                : failure;
+    }
+
     private void handleFailure(PendingQuery query, long version, Failure failure, int suspectCount) {
         if (!failure.unavailableSites().isEmpty()) {
             query.request.meter().waits().recordUnavailableSites(failure.unavailableSites());
         }
-        RetryPolicy.Decision decision = query.retries.decide(version, failure, suspectCount, retryContext);
+        RetryPolicy.Decision decision =
+                query.retries.decide(version, discardLostVersion(failure), suspectCount, retryContext);
         if (query.stages.getCurrent().purpose() instanceof Stage.FindDays && !(decision instanceof RetryPolicy.Retry)) {
             // The hubs may hold the query's own aggregates of an offline site.
             query.stages.setUsesDays(false);

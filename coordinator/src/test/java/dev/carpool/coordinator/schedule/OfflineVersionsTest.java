@@ -58,6 +58,28 @@ class OfflineVersionsTest {
     }
 
     @Test
+    void readsARestoredSiteOfflineOnlyAtAVersionAfterItsRestore() {
+        int siteId = 4;
+        runQuery("SELECT 1", 0);
+        simulation.hubs.setSiteOffline(siteId, true);
+        simulation.runFor(Duration.ofSeconds(90));
+        simulation.confirmRestores(IntRanges.of(5));
+        assertThat(runQuery("SELECT 2", 0).outcome.resultNow().laggingSites()).isEqualTo(IntRanges.of(siteId));
+
+        simulation.confirmRestores(IntRanges.of(siteId));
+        Submission query = runQuery("SELECT 3", 0);
+        simulation.runFor(Duration.ofSeconds(30));
+        assertThat(query.outcome).isNotDone();
+
+        simulation.hubs.setSiteOffline(siteId, false);
+        simulation.runFor(Duration.ofSeconds(15));
+        assertThat(query.outcome.resultNow().laggingSites()).isEqualTo(IntRanges.EMPTY);
+        simulation.hubs.setSiteOffline(siteId, true);
+        simulation.runFor(Duration.ofSeconds(90));
+        assertThat(runQuery("SELECT 4", 0).outcome.resultNow().laggingSites()).isEqualTo(IntRanges.of(siteId));
+    }
+
+    @Test
     void hubsHoldTheVersionOfAnOutageUntilItExceedsTheSitesHistory() {
         TestingSimulation shortHistory = new TestingSimulation(1, 3, Map.of("site.history_retention_s", "600"));
         Submission query = shortHistory.submit("SELECT 1", Sites.ALL);

@@ -224,6 +224,19 @@ final class TestingSimulation {
         commitTopology(next);
     }
 
+    /** Commits the confirmation of some sites' restores. The hubs keep what they hold, as those do that have missed it. */
+    void confirmRestores(IntRanges siteIds) {
+        membership = membership
+                .change(
+                        membership.version() + 1,
+                        membership.topology(),
+                        List.of(),
+                        membership.getSites(),
+                        answeredVersion)
+                .addRestoredSites(siteIds, loop.getEpochMicros());
+        scheduler.updateMembership(membership);
+    }
+
     /** Commits a membership in which the hubs have zones. */
     void assignZones(UnaryOperator<String> getZone) {
         Topology next = new Topology(

@@ -1,11 +1,13 @@
 package dev.carpool.core.config;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.carpool.core.IntRanges;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The nodes of a running cluster, and the sites that each snapshot version covers. The query log holds it.
@@ -24,8 +26,21 @@ public record Membership(
         siteSets = List.copyOf(siteSets);
     }
 
-    /** The sites, site 0 included, of the snapshots from fromVersion until the next set. */
-    public record SiteSet(long fromVersion, IntRanges sites) {}
+    /**
+     * The sites, site 0 included, of the snapshots from fromVersion until the next set.
+     *
+     * @param restoredSites those whose restores were confirmed at fromVersion; null for none
+     */
+    public record SiteSet(
+            long fromVersion,
+            IntRanges sites,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            IntRanges restoredSites) {
+        public SiteSet(long fromVersion, IntRanges sites) {
+            this(fromVersion, sites, null);
+        }
+    }
 
     /** Returns a cluster's first membership, whose sites also belong to every earlier snapshot. */
     public static Membership createInitial(long version, Topology topology) {
@@ -53,6 +68,23 @@ public record Membership(
                 newTopology,
                 leaving,
                 sets.subList(Math.max(0, sets.size() - MAX_SITE_SET_COUNT), sets.size()));
+    }
+
+    /** Records that some sites continue from their backups above lastUnchangedVersion. */
+    public Membership addRestoredSites(IntRanges restoredSites, long lastUnchangedVersion) {
+        List<SiteSet> sets = new ArrayList<>(siteSets);
+        sets.add(new SiteSet(Math.max(lastUnchangedVersion, getSitesVersion()) + 1, getSites(), restoredSites));
+        return new Membership(version, topology, leavingCoordinators, sets);
+    }
+
+    /** Returns the first snapshot version after the latest confirmed restore of any of some sites, or 0. */
+    public long getRestoreVersion(IntRanges siteIds) {
+        return siteSets.stream()
+                .filter(set ->
+                        set.restoredSites() != null && set.restoredSites().intersects(siteIds))
+                .mapToLong(SiteSet::fromVersion)
+                .max()
+                .orElse(0);
     }
 
     /** Returns the sites of the newest snapshots. */
