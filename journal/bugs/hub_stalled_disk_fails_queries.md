@@ -12,7 +12,9 @@ the stall. The leader excludes such a hub and moves its work, unless every hub h
 
 **What failed on the way:** nothing.
 
-**Cost:** With two hubs, results have one copy while one hub is stalled.
+A stalled hub also refuses its peers' checks of result pages. Each of their passes used to wait 60 s for a write there, which held up every other repair.
+
+**Cost:** With two hubs, results have one copy while one hub is stalled, as they do while one is down. No second disk exists then, so the only alternative is to fail the queries. The copy is made within a pass of the disk's return.
 
 **Test:** `NodeFaultTest.queriesLeaveAHubWhoseDiskHasStalled`, `timeoutNamesTheHubsIfAllDisksHaveStalled` and
-`ResultLogStallTest`.
+`ResultLogStallTest`, and `ResultRepairerTest.avoidsAHubWhoseDiskHasStalledAndFillsItAfterwards`.

@@ -2,6 +2,7 @@ package dev.carpool.hub.result;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.carpool.core.CarpoolException;
+import dev.carpool.core.ErrorCode;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.core.config.Topology;
 import dev.carpool.protocol.HubCaller;
@@ -94,6 +95,14 @@ public final class ResultRepairer {
         return new MissingPages(
                 getEpoch(),
                 request.keys().stream().filter(key -> !log.hasPage(key)).toList());
+    }
+
+    /** Like {@link #findMissingPages}, but throws while the disk has stalled, so that the peer's pass waits for no write here. */
+    public MissingPages findMissingPagesForPeer(PageKeys request) {
+        log.findStall().ifPresent(reason -> {
+            throw new CarpoolException(ErrorCode.CANNOT_CONNECT_NOW, reason);
+        });
+        return findMissingPages(request);
     }
 
     /** Any thread may call it. */

@@ -81,7 +81,11 @@ public final class ResultService implements AutoCloseable {
                         ResultRefiller.METHOD,
                         (_, call) -> refillHub(call.getPeerName()).thenApply(ResultRefiller.Reply::new));
         handlers.restrictTo(name -> topology.isHub(name) || topology.isCoordinator(name))
-                .register(HubMethods.FIND_MISSING_PAGES, (keys, _) -> repairer.findMissingPages(keys));
+                .register(
+                        HubMethods.FIND_MISSING_PAGES,
+                        (keys, call) -> topology.isHub(call.getPeerName())
+                                ? repairer.findMissingPagesForPeer(keys)
+                                : repairer.findMissingPages(keys));
     }
 
     public ResultReplicator getReplicator() {

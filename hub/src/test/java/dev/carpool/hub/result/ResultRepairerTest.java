@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.WriteTracker;
 import dev.carpool.core.config.NodeAddress;
 import dev.carpool.protocol.HubCaller;
 import dev.carpool.protocol.HubCopies;
@@ -26,6 +27,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -45,13 +47,14 @@ class ResultRepairerTest {
     private final Map<String, String> zonesByHub = new TreeMap<>(Map.of("hub-1", "a", "hub-2", "a", "hub-3", "a"));
     private final Semaphore storeCalls = new Semaphore(0);
     private CompletableFuture<Boolean> storeGate = CompletableFuture.completedFuture(true);
+    private final AtomicLong nanos = new AtomicLong();
     private int startCount;
     private Instant now = Instant.ofEpochSecond(1000);
 
     @TempDir
     private Path directory;
 
-    private record Hub(ResultLog log, ResultRepairer repairer) {}
+    private record Hub(ResultLog log, ResultRepairer repairer, WriteTracker writes) {}
 
     @BeforeEach
     void startHubs() {
@@ -87,6 +90,21 @@ class ResultRepairerTest {
         assertThat(getHub("hub-3").log().hasPage(PAGE.key())).isFalse();
         runPasses(1);
         assertThat(getHub("hub-3").log().hasPage(PAGE.key())).isTrue();
+    }
+
+    @Test
+    void avoidsAHubWhoseDiskHasStalledAndFillsItAfterwards() {
+        stopHub("hub-3");
+        getHub("hub-1").repairer().recordCopy(PAGE.key(), "hub-1");
+        try (var _ = getHub("hub-2").writes().beginWrite()) {
+            nanos.addAndGet(WriteTracker.STALL_THRESHOLD.toNanos());
+            runPasses(1);
+            assertThat(storeCalls.availablePermits()).isZero();
+        }
+
+        runPasses(1);
+
+        assertThat(getHub("hub-2").log().hasPage(PAGE.key())).isTrue();
     }
 
     @Test
@@ -314,9 +332,11 @@ class ResultRepairerTest {
     }
 
     private void startHub(String name) {
+        WriteTracker writes = new WriteTracker(nanos::get);
         ResultLog log = ResultLog.open(
                 new ResultLog.Options(Objects.requireNonNull(directoriesByHub.get(name)), Duration.ofHours(1), 1 << 20),
-                () -> 0);
+                () -> 0,
+                writes);
         liveHubs.put(
                 name,
                 new Hub(
@@ -328,7 +348,8 @@ class ResultRepairerTest {
                                 () -> zonesByHub.entrySet().stream()
                                         .map(hub -> new NodeAddress(hub.getKey(), "", 0, 0, "", hub.getValue()))
                                         .toList(),
-                                () -> now)));
+                                () -> now),
+                        writes));
     }
 
     private final class DirectCaller implements HubCaller {
@@ -354,7 +375,7 @@ class ResultRepairerTest {
             }
             storeCalls.release(request instanceof ResultPage ? 1 : 0);
             CompletableFuture<?> reply = request instanceof PageKeys keys
-                    ? CompletableFuture.completedFuture(hub.repairer().findMissingPages(keys))
+                    ? CompletableFuture.completedFuture(keys).thenApply(hub.repairer()::findMissingPagesForPeer)
                     : hub.log().appendPage((ResultPage) request).thenCombine(storeGate, (_, _) -> Empty.INSTANCE);
             return reply.thenApply(method.responseType()::cast);
         }
