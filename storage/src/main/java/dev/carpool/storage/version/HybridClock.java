@@ -2,6 +2,7 @@ package dev.carpool.storage.version;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
+import dev.carpool.core.MonotonicClock;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
@@ -18,7 +19,8 @@ final class HybridClock {
     private final LongSupplier nanoClock;
     private final long maxSkewMicros;
     private final long maxLeadMicros;
-    /** The cluster's time less the monotonic clock. It starts from the wall clock, and then follows hubs and closed versions. */
+    private final ClusterTimeFile offsetFile;
+    /** The cluster's time less the monotonic clock. It starts from the wall clock at each boot, and then follows hubs and closed versions. */
     private long clusterOffsetMicros;
 
     private long lastVersion;
@@ -28,7 +30,11 @@ final class HybridClock {
         nanoClock = options.nanoClock();
         maxSkewMicros = TimeUnit.MICROSECONDS.convert(options.maxClockSkew());
         maxLeadMicros = TimeUnit.MICROSECONDS.convert(options.maxClockLead());
-        setClusterTime(getWallVersion());
+        offsetFile = new ClusterTimeFile(
+                options.logDirectory().resolveSibling("cluster-time.json"), MonotonicClock.readBootId());
+        offsetFile
+                .findOffsetMicros()
+                .ifPresentOrElse(micros -> clusterOffsetMicros = micros, () -> setClusterTime(getWallVersion()));
     }
 
     long getWallVersion() {
@@ -48,6 +54,7 @@ final class HybridClock {
 
     void setClusterTime(long epochMicros) {
         clusterOffsetMicros = epochMicros - TimeUnit.NANOSECONDS.toMicros(nanoClock.getAsLong());
+        offsetFile.saveOffset(clusterOffsetMicros);
     }
 
     /** Like {@link #advanceTo}, for a version that the cluster has chosen, and that its time has therefore reached. */
