@@ -11,4 +11,5 @@ A hub limited each site's changes, but neither their sum nor the copies made whi
 
 `LogBudget` counts payloads before their download, and rows before their append. `DecodingLimiter` is a leaf, so any thread may wait for it.
 Tasks that gather changed rows learn their size as they go, and a weighted wait would deadlock there. So `ChangedRowsPermit` admits one large task at a time.
+That [serialized the moves across a frequent key](bugs/hub_stalls_after_restart.md#the-fixes-after-the-second-run), which now hold one period at a time.
 What is derived from a log is held softly.

@@ -1,6 +1,6 @@
 # hub_stalls_after_restart
 
-**Found by:** the [run at 640 sites](../where-the-time-goes.md#why-the-last-ones-were-last-and-what-stands-in-the-way), whose logs are gone. **It is still open.** A second run repeated it after the fixes below, and [showed a cause](#the-second-run).
+**Found by:** the [run at 640 sites](../where-the-time-goes.md#why-the-last-ones-were-last-and-what-stands-in-the-way), whose logs are gone. A second run repeated it after the first fixes, and [showed its causes](#the-second-run), which [have been fixed](#the-fixes-after-the-second-run).
 
 **Symptom:** After a restart of all nodes, one hub read little for 180 s. It logged idle workers, 4.5 GB of reserved memory, one long residual, and stalled reads of a few sites with retained aggregates.
 
@@ -48,9 +48,32 @@ Thread dumps and recordings of three hubs showed:
 - 7 to 10 threads of each hub were blocked in `ChangedRowsPermit.addRows`, which admits one large task. Its holder was searching segments that were not in the page cache, and one hub had 56% of iowait.
 - Other workers waited for those aggregates' locks, and 1,100 to 1,400 tasks waited for workers.
 
-A read limits its wait for an aggregate's lock by what a scan would cost, but not its wait for the permit. The permit came with the [bound on bulk changes](../hub-change-memory.md), so the stall is partly that fix's cost.
-The hubs also computed for 41% of the time, and 926 CPU-s at the median, so ending the wait alone may not suffice.
+A read limited its wait for an aggregate's lock by what a scan would cost, but not its wait for the permit. The permit came with the [bound on bulk changes](../hub-change-memory.md), so the stall is partly that fix's cost.
+The hubs also computed for 41% of the time, and 926 CPU-s at the median, so ending the wait alone would not suffice.
 
-**To try:** let a read give up the permit as it does the lock, admit large tasks by their total rows, do not count the selections that aggregates share, and move loaded aggregates together before reads need them. None was tried, since no time was left for a run that could check it.
+## The fixes after the second run
 
-**Test:** `MaterializedAggregateTest.readDoesNotBlockWhileAnotherTaskHoldsManyChangedRows` is an expected failure. It shows the unbounded wait, and not the CPU time.
+| Cause | Fix | Test, which fails without it |
+| --- | --- | --- |
+| A move held the changed keys' rows of all dates at once. Over 3.3 million made it large, so all aggregates moved in turn. | It aggregates one period at a time, and counts only that period's rows and its groups. | `ChangedKeyMaintenanceTest.maintenanceNeedsNoPermitIfEachPeriodHasFewRows` |
+| A read waited for the permit without a timeout. | It waits as long as for the lock, and then scans. | `MaterializedAggregateTest.readDoesNotBlockWhileAnotherTaskHoldsManyChangedRows` |
+| Two minutes after the restart, most samples of the moves still searched and gathered the keys' rows. Their cache has a thirtieth of a full pool, and more than four new keys were cached only as a set, for one version. | The rows that aggregates use stay for 45 s in a cache with eight times that share. One search for up to 128 integer keys is divided by key, so other lookups, versions and results share it. | `maintenanceSharesTheRowsOfEachKeyEvenIfTheCacheOfKeysEvictsThem` |
+| A read valued a scan as on a warm hub. So it scanned cold segments instead of making a move that maintenance would make anyway. | Until a loaded, recently read aggregate has moved once, a scan counts 32 times. | `readMovesALoadedAggregateInsteadOfScanning` |
+
+The in-process benchmark, whose `outage_s` skips versions before a restarted burst, had 174 million rows, a pool of 3.2 GB and 8 workers. Both builds loaded the same 34 aggregates, and ran side by side on a busy machine, once each, with a warm page cache.
+
+| Before, after | Outage of 120 s | Outage of 300 s |
+| --- | --- | --- |
+| The version's maintenance, s | 11.1, 4.8 | 11.2, 5.3 |
+| The burst's median, s | 7.6, 4.8 | 9.9, 5.3 |
+| Its p99, s | 12.7, 8.4 | 13.2, 9.1 |
+| Billion rows scanned | 3.8, 3.3 | 4.1, 3.6 |
+| CPU-s, with a cold JIT | 80, 74 | 81, 88 |
+
+**So the waits fell by a third to a half, and the CPU time did not.** With so few aggregates, the first gathering of each row is half of the moves' cost. A hub with 200 aggregates was not measured.
+A local cluster of 4 stores was killed under load and restarted without its page cache. It answered all 4,482 queries, and the oracle agreed with the 248 that it compared. Both reproductions of bulk corrections pass.
+
+**What failed on the way:** An aggregate whose keys have too many rows is dropped. Period by period, that showed only after most of the work, which made 4.6 times the corrections in the longer outage.
+A sample now decides first. It underestimated some there, so 2.7 times remain. Fresh runs of the benchmark could not be compared at all, since each selected other aggregates.
+
+**Cost:** A large move takes up to a quarter of the caches' memory from the decoded columns. After a restart, a read may wait 6 s for another's move.

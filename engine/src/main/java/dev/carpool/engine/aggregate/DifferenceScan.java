@@ -112,14 +112,14 @@ public record DifferenceScan(Inputs inputs, SiteSnapshot site, AggregateDefiniti
     private static List<DatedRows> selectKeys(ShardRows rows, List<ChangedKeys> keys, IntRanges rowDates) {
         IntRanges filledDates = rows.getDates().intersect(rowDates);
         filledDates.stream().skip(filledDates.getSize() / 2).findFirst().ifPresent(date -> {
-            int rowCount = rows.selectKeys(keys, IntRanges.of(date)).getRowCount();
+            int rowCount = rows.selectKeys(keys, IntRanges.of(date), false).getRowCount();
             if (rowCount > MIN_SELECTED_ROW_LIMIT + rows.countRows(date) / ROWS_PER_SELECTED_ROW) {
                 throw new UnsupportedAggregationException(
                         "The changed keys have row_count=%d on date=%d".formatted(rowCount, date));
             }
         });
         return Periods.listPeriods(filledDates, Periods.FOUR_WEEKS).stream()
-                .flatMap(period -> rows.selectKeyParts(keys, period).stream())
+                .flatMap(period -> rows.selectKeyParts(keys, period, false).stream())
                 .map(part -> new DatedRows(part, rowDates))
                 .toList();
     }

@@ -1,6 +1,7 @@
 package dev.carpool.engine.aggregate;
 
 import dev.carpool.core.IntRanges;
+import dev.carpool.core.Lists;
 import dev.carpool.core.aggregate.AggregateDefinition;
 import dev.carpool.core.aggregate.AggregateRows;
 import dev.carpool.core.aggregate.DateRanges;
@@ -32,6 +33,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -56,6 +58,7 @@ final class Maintenance {
     private static final int MAX_FREE_KEY_ROWS = 2000;
 
     private static final int ROWS_PER_CLUSTER = 10;
+    private static final int NANOS_PER_SCANNED_ROW = 3;
 
     private final Inputs inputs;
     private final ScanSource.StoredRows table;
@@ -65,6 +68,11 @@ final class Maintenance {
 
     private IntRanges dates = IntRanges.EMPTY;
     private List<Revision.Piece> pieces = new ArrayList<>();
+
+    /** Ends a move whose reader can scan instead. */
+    private static final class PermitTimeoutException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
 
     /**
      * @param target the sites of the aggregate at the inputs
@@ -80,7 +88,7 @@ final class Maintenance {
 
     /**
      * Returns the revision at the target, without the dates on which it has become unknown. Returns null if the changed reference keys
-     * would cost more than scanning maxCost rows.
+     * or the wait for a {@link ChangedRowsPermit} would cost more than scanning maxCost rows.
      *
      * @throws UnsupportedAggregationException if the changes are unknown or too many
      */
@@ -115,16 +123,31 @@ final class Maintenance {
         if (hasChanges || !keys.isEmpty()) {
             try (ChangedRowsPermit permit = table.context().caches().createChangedRowsPermit()) {
                 AggregationPlan earlierPlan = planSignedRows(earlier);
-                if (hasChanges) {
-                    applyChanges(changes, earlierPlan, permit);
-                }
+                LongConsumer holdRows = rowCount -> {
+                    if (!permit.tryHoldRows(rowCount, getMaxWaitNanos(maxCost))) {
+                        throw new PermitTimeoutException();
+                    }
+                };
+                long changedRowCount = hasChanges ? applyChanges(changes, earlierPlan, holdRows) : 0;
                 if (!keys.isEmpty()) {
-                    applyChangedKeys(keys, earlierPlan, planSignedRows(later), maxCost, permit);
+                    applyChangedKeys(
+                            keys,
+                            earlierPlan,
+                            planSignedRows(later),
+                            maxCost,
+                            rowCount -> holdRows.accept(changedRowCount + rowCount));
                 }
                 compactPieces();
+            } catch (PermitTimeoutException e) {
+                return null;
             }
         }
         return new Revision(inputs.version(), target.versions, references, dates, List.copyOf(pieces));
+    }
+
+    /** Returns the time of a scan of maxCost rows, up to about 6 s. Long.MAX_VALUE stands for no limit, in both. */
+    static long getMaxWaitNanos(long maxCost) {
+        return maxCost == Long.MAX_VALUE ? maxCost : Math.min(maxCost, Integer.MAX_VALUE) * NANOS_PER_SCANNED_ROW;
     }
 
     /** Returns whether correcting the rows of some keys at some sites and dates costs more than scanning maxCost rows. */
@@ -132,23 +155,32 @@ final class Maintenance {
         if (maxCost == Long.MAX_VALUE) {
             return false;
         }
+        double keyRowCount =
+                estimateKeyRows(keys, rows, rowDates) * (format.countedColumn == null ? 1 : ROWS_PER_CLUSTER);
+        return keyRowCount > MAX_FREE_KEY_ROWS && keyRowCount * KEY_ROW_COST > (double) maxCost;
+    }
+
+    private static double estimateKeyRows(List<ChangedKeys> keys, ShardRows rows, IntRanges rowDates) {
         double share = keys.stream().mapToDouble(rows::estimateShare).sum();
         long rowCount = rowDates.intersect(rows.getDates()).stream()
                 .mapToLong(rows::countRows)
                 .sum();
-        double keyRowCount = share * (double) rowCount * (format.countedColumn == null ? 1 : ROWS_PER_CLUSTER);
-        return keyRowCount > MAX_FREE_KEY_ROWS && keyRowCount * KEY_ROW_COST > (double) maxCost;
+        return share * (double) rowCount;
     }
 
-    private void applyChanges(GatheredBlock changes, AggregationPlan plan, ChangedRowsPermit permit) {
-        permit.addRows(changes.getRowCount());
+    /** Returns the number of rows that it has held. */
+    private long applyChanges(GatheredBlock changes, AggregationPlan plan, LongConsumer holdRows) {
+        long rowCount = changes.getRowCount();
+        holdRows.accept(rowCount);
         Column counted = format.countedColumn;
         if (counted != null) {
             List<GatheredBlock> removed = new ArrayList<>();
             List<GatheredBlock> added = new ArrayList<>();
             for (IntRanges period : listPeriods(Periods.getDates(changes.getDateRuns()))) {
                 GatheredBlock clusters = target.selectClusters(changes, counted, period);
-                table.context().caches().verifyGatheredRows(permit.addRows(clusters.getRowCount()));
+                rowCount += clusters.getRowCount();
+                holdRows.accept(rowCount);
+                table.context().caches().verifyGatheredRows(rowCount);
                 added.add(cancelRows(clusters, plan));
                 removed.add(cancelRows(
                         new GatheredBlock(List.of(
@@ -156,22 +188,26 @@ final class Maintenance {
                                 GatheredBlock.Part.of(changes.selectDates(period), -1))),
                         plan));
             }
-            replaceRows(removed, plan, added, plan);
+            replaceRows(removed, added, plan);
         } else if (format.hasExtremes) {
             // An update of other columns removes no extreme.
             GatheredBlock netChanges = cancelRows(changes, plan);
-            replaceRows(List.of(netChanges.selectBySign(-1)), plan, List.of(netChanges.selectBySign(1)), plan);
+            replaceRows(List.of(netChanges.selectBySign(-1)), List.of(netChanges.selectBySign(1)), plan);
         } else {
-            replaceRows(List.of(), plan, List.of(changes), plan);
+            replaceRows(List.of(), List.of(changes), plan);
         }
+        return rowCount;
     }
 
+    /** It holds the rows of one period at a time, so that many aggregates can move across a frequent key at once. */
     private void applyChangedKeys(
             List<ChangedKeys> keys,
             AggregationPlan earlierPlan,
             AggregationPlan laterPlan,
             long maxCost,
-            ChangedRowsPermit permit) {
+            LongConsumer holdRows) {
+        // The exact count is known only after most periods have been corrected.
+        table.context().caches().verifyGatheredRows((long) estimateKeyRows(keys, target, dates));
         ShardRows shard = inputs.fixSites(target.sites).openShardsOf(target.siteIds);
         List<IntRanges> periods = new ArrayList<>(listPeriods(target.getDates()));
         // The shared selections have all sites and whole periods, which can be far more rows than a read pays for.
@@ -179,41 +215,38 @@ final class Maintenance {
                 !exceedsCost(keys, shard, periods.stream().reduce(IntRanges.EMPTY, IntRanges::union), maxCost);
         // Aggregates that move at the same time start with different periods, so that none waits for another.
         Collections.rotate(periods, format.definition.hashCode());
-        List<GatheredBlock> affected = new ArrayList<>();
+        Aggregation removed = earlierPlan.start();
+        Aggregation added = laterPlan.start();
+        long totalRowCount = 0;
         for (IntRanges period : periods) {
             // A result of a few sites does not search the others for the sake of later readers.
             boolean isShared =
                     canShare && (2 * target.sites.size() >= shard.sites.size() || shard.hasSelectedKeys(keys, period));
-            affected.addAll(selectAffectedRows(
-                    keys, isShared ? shard : target, canShare ? period : period.intersect(dates), earlierPlan, permit));
-            table.context()
-                    .caches()
-                    .verifyGatheredRows(affected.stream()
-                            .mapToLong(GatheredBlock::getRowCount)
-                            .sum());
+            List<GatheredBlock> affected =
+                    selectAffectedRows(keys, isShared ? shard : target, canShare ? period : period.intersect(dates));
+            long rowCount =
+                    affected.stream().mapToLong(GatheredBlock::getRowCount).sum();
+            holdRows.accept(rowCount + Math.max(removed.getGroupCount(), added.getGroupCount()));
+            for (GatheredBlock selected : affected) {
+                GatheredBlock rows = format.definition.isAdditive() ? selected : cancelRows(selected, earlierPlan);
+                totalRowCount += rows.getRowCount();
+                table.context().caches().verifyGatheredRows(totalRowCount);
+                addRows(removed, rows);
+                addRows(added, rows);
+            }
         }
-        replaceRows(affected, earlierPlan, affected, laterPlan);
+        replaceGroups(finishPiece(removed, -1), finishPiece(added, 1));
     }
 
     /** Returns the target's rows that some keys affect on searchedDates. The source has the target's sites, and maybe others. */
-    private List<GatheredBlock> selectAffectedRows(
-            List<ChangedKeys> keys,
-            ShardRows source,
-            IntRanges searchedDates,
-            AggregationPlan plan,
-            ChangedRowsPermit permit) {
+    private List<GatheredBlock> selectAffectedRows(List<ChangedKeys> keys, ShardRows source, IntRanges searchedDates) {
+        boolean isAggregate = format.periodLength != AggregateFormat.WHOLE;
         if (format.definition.isAdditive()) {
-            List<GatheredBlock> parts = source.selectKeyParts(keys, searchedDates).stream()
-                    .map(target::selectOwnSites)
-                    .toList();
-            parts.forEach(part -> permit.addRows(part.getRowCount()));
-            return parts;
+            return Lists.map(source.selectKeyParts(keys, searchedDates, isAggregate), target::selectOwnSites);
         }
         Column counted = format.countedColumn;
-        GatheredBlock rows = target.selectOwnSites(source.selectKeys(keys, searchedDates));
-        GatheredBlock affected = counted == null ? rows : target.selectClusters(rows, counted, searchedDates);
-        permit.addRows(affected.getRowCount());
-        return List.of(cancelRows(affected, plan));
+        GatheredBlock rows = target.selectOwnSites(source.selectKeys(keys, searchedDates, isAggregate));
+        return List.of(counted == null ? rows : target.selectClusters(rows, counted, searchedDates));
     }
 
     /** Aggregates share the selections of a period, whatever their own dates. */
@@ -231,13 +264,11 @@ final class Maintenance {
                 .toList());
     }
 
-    private void replaceRows(
-            List<GatheredBlock> removed,
-            AggregationPlan removedPlan,
-            List<GatheredBlock> added,
-            AggregationPlan addedPlan) {
-        Revision.Piece subtracted = aggregateRows(removed, removedPlan, -1);
-        Revision.Piece inserted = aggregateRows(added, addedPlan, 1);
+    private void replaceRows(List<GatheredBlock> removed, List<GatheredBlock> added, AggregationPlan plan) {
+        replaceGroups(aggregateRows(removed, plan, -1), aggregateRows(added, plan, 1));
+    }
+
+    private void replaceGroups(Revision.Piece subtracted, Revision.Piece inserted) {
         IntRanges unknownDates =
                 format.hasExtremes ? findLostExtremes(subtracted.rows(), inserted.rows()) : IntRanges.EMPTY;
         ColumnBlock difference = subtracted.rows().getRowCount() == 0
@@ -251,11 +282,17 @@ final class Maintenance {
 
     private Revision.Piece aggregateRows(List<GatheredBlock> blocks, AggregationPlan plan, int sign) {
         Aggregation aggregation = plan.start();
-        for (GatheredBlock block : blocks) {
-            ComputeMetrics.CORRECTED_ROWS.increment(block.getDateRuns().countRows(dates));
-            aggregation.add(block, dates);
-            aggregation.clearDistinctValues();
-        }
+        blocks.forEach(block -> addRows(aggregation, block));
+        return finishPiece(aggregation, sign);
+    }
+
+    private void addRows(Aggregation aggregation, GatheredBlock block) {
+        ComputeMetrics.CORRECTED_ROWS.increment(block.getDateRuns().countRows(dates));
+        aggregation.add(block, dates);
+        aggregation.clearDistinctValues();
+    }
+
+    private Revision.Piece finishPiece(Aggregation aggregation, int sign) {
         return new Revision.Piece(format.convertRows(aggregation.finishBlock(sign)), dates, true);
     }
 

@@ -34,7 +34,9 @@ import org.slf4j.LoggerFactory;
 public final class MaterializedAggregate implements Sized {
     private static final Logger LOG = LoggerFactory.getLogger(MaterializedAggregate.class);
     private static final int MAX_REVISION_COUNT = 3;
-    private static final int NANOS_PER_SCANNED_ROW = 3;
+
+    /** A restarted hub reads each scanned column from its disk and decodes it. */
+    private static final int COLD_SCAN_COST_FACTOR = 32;
 
     final AggregateFormat format;
     final Shape shape;
@@ -54,6 +56,9 @@ public final class MaterializedAggregate implements Sized {
 
     /** What reads have cost since the last move, because each was too cheap to pay for one. */
     private final AtomicLong forgoneRows = new AtomicLong();
+
+    /** Whether the latest revision was loaded after a restart, and maintenance is about to move it. */
+    private volatile boolean awaitsFirstMove;
 
     private volatile long byteCount;
     private volatile double rowsPerSourceRow;
@@ -163,8 +168,8 @@ public final class MaterializedAggregate implements Sized {
         if (held != null) {
             return held;
         }
-        long maxCost = getMaxCost.getAsLong();
-        if (!tryLock(Math.min(maxCost, Integer.MAX_VALUE) * NANOS_PER_SCANNED_ROW)) {
+        long maxCost = getMaxCost.getAsLong() * (awaitsFirstMove ? COLD_SCAN_COST_FACTOR : 1);
+        if (!tryLock(Maintenance.getMaxWaitNanos(maxCost))) {
             return null;
         }
         try {
@@ -216,6 +221,7 @@ public final class MaterializedAggregate implements Sized {
                 return null;
             }
             forgoneRows.set(0);
+            awaitsFirstMove = awaitsFirstMove && !isLatest;
             setRevisions(Stream.concat(
                             isLatest ? Stream.of(moved) : Stream.of(latest, moved),
                             current.stream()
@@ -256,6 +262,13 @@ public final class MaterializedAggregate implements Sized {
     public void setFirstRevision(Revision revision, double sizeRatio) {
         rowsPerSourceRow = sizeRatio;
         setRevisions(List.of(revision));
+    }
+
+    /** Like {@link #setFirstRevision}, for an aggregate that was saved before a restart. */
+    public void setLoadedRevision(Revision revision, AggregateDescription description) {
+        setFirstRevision(revision, description.rowsPerSourceRow());
+        recordRemoteUse(description);
+        awaitsFirstMove = getIdleTime().compareTo(MaterializedAggregates.MAINTENANCE_TIMEOUT) < 0;
     }
 
     private void mergeRevision(Revision built, double sizeRatio, LongFunction<Inputs> getInputs) {

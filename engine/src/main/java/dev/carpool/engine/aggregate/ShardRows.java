@@ -25,6 +25,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -45,6 +46,9 @@ public final class ShardRows {
 
     /** With more keys that are not cached, one pass over the blocks for all keys is cheaper than one for each. */
     private static final int MAX_SEPARATE_KEY_COUNT = 4;
+
+    /** With more keys, each aggregate would pay more for their many small blocks than sharing them saves. */
+    private static final int MAX_DIVIDED_KEY_COUNT = 128;
 
     private static final int SHARE_SAMPLE_BLOCK_COUNT = 4;
 
@@ -76,8 +80,8 @@ public final class ShardRows {
     /** A block of a segment, or of the changes that the segments lack. */
     private record StoredBlock(CachedBlock block, List<Column> columns, boolean isChanges) {}
 
-    /** Identifies the rows of one key in some blocks of segments, at any version. */
-    private record KeyRowsId(Column column, String value, IntRanges dates, BlockIds blocks) {}
+    /** Identifies the rows of some keys in some blocks of segments, at any version. */
+    private record KeyRowsId(List<ChangedKeys> keys, IntRanges dates, BlockIds blocks) {}
 
     /** A list whose hash is computed once. */
     private record BlockIds(int hash, List<Object> ids) {
@@ -87,8 +91,8 @@ public final class ShardRows {
         }
     }
 
-    /** A search of the pending changes, and maybe of the segments. */
-    private record KeySearch(List<ChangedKeys> keys, IntRanges dates, boolean includesSegments) {}
+    /** A search of the pending changes. */
+    private record ChangeSearch(List<ChangedKeys> keys, IntRanges dates) {}
 
     private record RowCounts(IntRanges dates, Map<Integer, Long> countsByDate) {}
 
@@ -218,36 +222,83 @@ public final class ShardRows {
         });
     }
 
-    /** Returns signed rows whose sum is the rows, on some dates, that have one of some changed keys. */
-    GatheredBlock selectKeys(List<ChangedKeys> keys, IntRanges selectedDates) {
+    /**
+     * Returns signed rows whose sum is the rows, on some dates, that have one of some changed keys.
+     *
+     * @param isForAggregates tells that other aggregates are about to need the same rows
+     */
+    GatheredBlock selectKeys(List<ChangedKeys> keys, IntRanges selectedDates, boolean isForAggregates) {
         return getSelection(
                 List.of(keys, selectedDates),
-                () -> new GatheredBlock(selectKeyParts(keys, selectedDates).stream()
+                () -> new GatheredBlock(selectKeyParts(keys, selectedDates, isForAggregates).stream()
                         .map(rows -> GatheredBlock.Part.of(rows, 1))
                         .toList()));
     }
 
     /** Returns the rows of {@link #selectKeys} in several blocks, of which the large ones are cached across versions. */
-    List<GatheredBlock> selectKeyParts(List<ChangedKeys> keys, IntRanges selectedDates) {
-        List<KeyRowsId> ids = listKeyRowsIds(keys.getFirst(), selectedDates);
-        // A row may have changed keys in two columns.
-        if (keys.size() > 1 || countUncached(ids) > MAX_SEPARATE_KEY_COUNT) {
-            return List.of(getSelection(
-                    new KeySearch(keys, selectedDates, true), () -> findKeys(keys, selectedDates, _ -> true)));
-        }
+    List<GatheredBlock> selectKeyParts(List<ChangedKeys> keys, IntRanges selectedDates, boolean isForAggregates) {
+        BlockIds blockIds = getBlockIds(selectedDates);
+        List<KeyRowsId> ids = listKeyRowsIds(keys.getFirst(), selectedDates, blockIds);
+        KeyRowsId allKeys = new KeyRowsId(keys, selectedDates, blockIds);
+        Cache<Object, Sized> searches = isForAggregates ? caches.getMaintenanceRows() : caches.getTemporary();
         List<GatheredBlock> found = new ArrayList<>(List.of(getSelection(
-                new KeySearch(keys, selectedDates, false),
-                () -> findKeys(keys, selectedDates, StoredBlock::isChanges))));
+                new ChangeSearch(keys, selectedDates), () -> findKeys(keys, selectedDates, StoredBlock::isChanges))));
+        boolean canDivide =
+                isForAggregates && keys.getFirst().column().type().isInteger() && ids.size() <= MAX_DIVIDED_KEY_COUNT;
+        // A row may have changed keys in two columns.
+        if (keys.size() > 1 || (!canDivide && listUncached(ids).size() > MAX_SEPARATE_KEY_COUNT)) {
+            found.add(getOrSelect(searches, allKeys, () -> findSegmentRows(allKeys)));
+            return found;
+        }
+        Map<KeyRowsId, GatheredBlock> divided =
+                canDivide ? callExclusively(selectedDates, () -> cacheRowsOfEachKey(listUncached(ids))) : Map.of();
         for (KeyRowsId key : ids) {
-            found.add(getOrSelect(
-                    caches.getKeyRows(),
-                    key,
-                    () -> findKeys(
-                            List.of(new ChangedKeys(key.column(), Set.of(key.value()))),
-                            selectedDates,
-                            stored -> !stored.isChanges())));
+            Supplier<GatheredBlock> search =
+                    () -> Objects.requireNonNullElseGet(divided.get(key), () -> findSegmentRows(key));
+            found.add(getOrSelect(caches.getKeyRows(), key, () -> shareWithMaintenance(key, isForAggregates, search)));
         }
         return found;
+    }
+
+    /** Only aggregates add rows or renew them, so that the many results cannot displace the decoded columns. */
+    private GatheredBlock shareWithMaintenance(KeyRowsId key, boolean isForAggregates, Supplier<GatheredBlock> search) {
+        Cache<Object, Sized> cache = caches.getMaintenanceRows();
+        if (isForAggregates) {
+            return ComputeCaches.getOrCompute(cache, key, GatheredBlock.class, search);
+        }
+        return cache.policy().getIfPresentQuietly(key) instanceof GatheredBlock rows ? rows : search.get();
+    }
+
+    /**
+     * Searches once for many keys of integers, which differ only in their values. Aggregates differ in their lookups and
+     * versions, so they share single keys more often than sets of keys.
+     */
+    private Map<KeyRowsId, GatheredBlock> cacheRowsOfEachKey(List<KeyRowsId> ids) {
+        if (ids.size() <= MAX_SEPARATE_KEY_COUNT) {
+            return Map.of();
+        }
+        Column column = ids.getFirst().keys().getFirst().column();
+        Map<String, KeyRowsId> idsByValue = new HashMap<>();
+        ids.forEach(key -> key.keys().getFirst().values().forEach(value -> idsByValue.put(value, key)));
+        Map<Long, List<GatheredBlock.Part>> partsByValue = new HashMap<>();
+        for (GatheredBlock.Part part : findKeyParts(
+                List.of(new ChangedKeys(column, idsByValue.keySet())),
+                ids.getFirst().dates(),
+                stored -> !stored.isChanges())) {
+            part.divideByValue(column.name())
+                    .forEach((value, rows) -> partsByValue
+                            .computeIfAbsent(value, _ -> new ArrayList<>())
+                            .add(rows));
+        }
+        Map<KeyRowsId, GatheredBlock> rowsById = new HashMap<>();
+        idsByValue.forEach((value, key) -> rowsById.put(
+                key,
+                ComputeCaches.getOrCompute(
+                        caches.getMaintenanceRows(),
+                        key,
+                        GatheredBlock.class,
+                        () -> new GatheredBlock(partsByValue.getOrDefault(Long.parseLong(value), List.of())))));
+        return rowsById;
     }
 
     /** Estimates the share of the rows that have one of some keys, from a few blocks. */
@@ -274,12 +325,14 @@ public final class ShardRows {
 
     /** Returns whether {@link #selectKeys} would search no segment. */
     boolean hasSelectedKeys(List<ChangedKeys> keys, IntRanges selectedDates) {
-        return keys.size() == 1 && countUncached(listKeyRowsIds(keys.getFirst(), selectedDates)) == 0;
+        return keys.size() == 1
+                && listUncached(listKeyRowsIds(keys.getFirst(), selectedDates, getBlockIds(selectedDates)))
+                        .isEmpty();
     }
 
     /** Returns the rows of some sites among a result of another object. */
     GatheredBlock selectOwnSites(GatheredBlock rows) {
-        return getSelection(rows, () -> rows.selectSites(siteIds));
+        return rows.hasOnlySites(siteIds) ? rows : getSelection(rows, () -> rows.selectSites(siteIds));
     }
 
     /**
@@ -291,12 +344,12 @@ public final class ShardRows {
     GatheredBlock selectClusters(GatheredBlock rows, Column cluster, IntRanges selectedDates) {
         return getSelection(List.of(rows, cluster, selectedDates), () -> {
             Map<Integer, ValueSet> values = rows.selectDates(selectedDates).collectValuesBySite(cluster.name());
-            return selectRows(selectedDates, stored -> {
+            return new GatheredBlock(selectRows(selectedDates, stored -> {
                 ValueSet siteValues = values.get(stored.block().getSiteId());
                 return (siteValues == null || !stored.columns().contains(cluster))
                         ? new int[0]
                         : stored.block().findRows(cluster.name(), siteValues);
-            });
+            }));
         });
     }
 
@@ -337,6 +390,11 @@ public final class ShardRows {
     }
 
     private GatheredBlock findKeys(List<ChangedKeys> keys, IntRanges selectedDates, Predicate<StoredBlock> filter) {
+        return new GatheredBlock(findKeyParts(keys, selectedDates, filter));
+    }
+
+    private List<GatheredBlock.Part> findKeyParts(
+            List<ChangedKeys> keys, IntRanges selectedDates, Predicate<StoredBlock> filter) {
         Map<Column, ValueSet> values =
                 keys.stream().collect(Collectors.toMap(ChangedKeys::column, ChangedKeys::toValueSet));
         BlockLayout layout = aggregator.createLayout(List.copyOf(values.keySet()), null, column -> column);
@@ -353,17 +411,22 @@ public final class ShardRows {
                         .orElse(new int[0]));
     }
 
-    private List<KeyRowsId> listKeyRowsIds(ChangedKeys keys, IntRanges selectedDates) {
-        BlockIds blockIds = getBlockIds(selectedDates);
+    private GatheredBlock findSegmentRows(KeyRowsId rowsId) {
+        return findKeys(rowsId.keys(), rowsId.dates(), stored -> !stored.isChanges());
+    }
+
+    private static List<KeyRowsId> listKeyRowsIds(ChangedKeys keys, IntRanges selectedDates, BlockIds blockIds) {
         return keys.values().stream()
-                .map(value -> new KeyRowsId(keys.column(), value, selectedDates, blockIds))
+                .map(value ->
+                        new KeyRowsId(List.of(new ChangedKeys(keys.column(), Set.of(value))), selectedDates, blockIds))
                 .toList();
     }
 
-    private long countUncached(List<KeyRowsId> ids) {
+    private List<KeyRowsId> listUncached(List<KeyRowsId> ids) {
         return ids.stream()
-                .filter(key -> !caches.getKeyRows().asMap().containsKey(key))
-                .count();
+                .filter(key -> !caches.getKeyRows().asMap().containsKey(key)
+                        && !caches.getMaintenanceRows().asMap().containsKey(key))
+                .toList();
     }
 
     private BlockIds getBlockIds(IntRanges selectedDates) {
@@ -376,7 +439,7 @@ public final class ShardRows {
         return new BlockIds(ids.hashCode(), ids);
     }
 
-    private GatheredBlock selectRows(IntRanges selectedDates, Function<StoredBlock, int[]> finder) {
+    private List<GatheredBlock.Part> selectRows(IntRanges selectedDates, Function<StoredBlock, int[]> finder) {
         List<GatheredBlock.Part> parts = new ArrayList<>();
         long rowCount = 0;
         for (StoredBlock stored : getBlocks()) {
@@ -388,7 +451,7 @@ public final class ShardRows {
                 caches.verifyGatheredRows(rowCount);
             }
         }
-        return new GatheredBlock(parts);
+        return parts;
     }
 
     private static int[] retainDates(int[] rows, DateRuns runs, IntRanges selectedDates) {
@@ -410,10 +473,14 @@ public final class ShardRows {
 
     /** A thread waits only for another that computes the same selection. */
     private GatheredBlock getOrSelect(Cache<Object, Sized> cache, Object key, Supplier<GatheredBlock> computation) {
+        return callExclusively(key, () -> ComputeCaches.getOrCompute(cache, key, GatheredBlock.class, computation));
+    }
+
+    private <T> T callExclusively(Object key, Supplier<T> work) {
         Object lock = selectionLocks.computeIfAbsent(key, _ -> new Object());
         try {
             synchronized (lock) {
-                return ComputeCaches.getOrCompute(cache, key, GatheredBlock.class, computation);
+                return work.get();
             }
         } finally {
             selectionLocks.remove(key, lock);

@@ -1,6 +1,7 @@
 package dev.carpool.engine.scan;
 
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Lets one task at a time hold many changed rows. A task that holds few never waits. The holder may wait for a
@@ -18,11 +19,32 @@ public final class ChangedRowsPermit implements AutoCloseable {
 
     /** Counts rows that the task is about to copy, blocks if they make it large, and returns its total. */
     public long addRows(long addedRowCount) {
-        if (rowCount <= maxUnlimitedRowCount && rowCount + addedRowCount > maxUnlimitedRowCount) {
+        if (becomesLarge(rowCount + addedRowCount)) {
             largeTasks.acquireUninterruptibly();
         }
         rowCount += addedRowCount;
         return rowCount;
+    }
+
+    /**
+     * Counts all rows that the task holds at this time. Returns false, and does not count them, if they make it large and
+     * another task stays large for timeoutNanos. Long.MAX_VALUE disables the timeout.
+     */
+    public boolean tryHoldRows(long heldRowCount, long timeoutNanos) {
+        if (timeoutNanos == Long.MAX_VALUE) {
+            addRows(Math.max(0, heldRowCount - rowCount));
+            return true;
+        }
+        try {
+            if (becomesLarge(heldRowCount) && !largeTasks.tryAcquire(timeoutNanos, TimeUnit.NANOSECONDS)) {
+                return false;
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            return false;
+        }
+        rowCount = Math.max(rowCount, heldRowCount);
+        return true;
     }
 
     @Override
@@ -31,5 +53,9 @@ public final class ChangedRowsPermit implements AutoCloseable {
             largeTasks.release();
         }
         rowCount = 0;
+    }
+
+    private boolean becomesLarge(long newRowCount) {
+        return rowCount <= maxUnlimitedRowCount && newRowCount > maxUnlimitedRowCount;
     }
 }

@@ -46,6 +46,12 @@ public final class ComputeCaches implements ColumnAggregator.CacheFactory {
     /** The rows of reference keys that have changed lately. Results catch up with them at different times. */
     final Cache<Object, Sized> keyRows;
 
+    /**
+     * The rows of the changed keys across which aggregates are moving now. Each aggregate reads all of them, so they must
+     * not compete with the older entries of {@link #keyRows}.
+     */
+    private final Cache<Object, Sized> maintenanceRows;
+
     /** What depends on one version's changes. */
     final Cache<Object, Sized> temporary;
 
@@ -89,6 +95,15 @@ public final class ComputeCaches implements ColumnAggregator.CacheFactory {
                         Caffeine.newBuilder().expireAfterWrite(KEY_ROWS_TIMEOUT).executor(Runnable::run),
                         (_, value) -> ENTRY_BYTES + value.getByteCount())
                 : temporary;
+        maintenanceRows = isRetaining
+                ? memory.createCache(
+                        8,
+                        Caffeine.newBuilder()
+                                .expireAfterAccess(TEMPORARY_IDLE_TIMEOUT)
+                                .scheduler(Scheduler.systemScheduler())
+                                .executor(Runnable::run),
+                        (_, value) -> ENTRY_BYTES + value.getByteCount())
+                : temporary;
         columns = isRetaining ? createColumnCache(memory) : temporary;
         smallResults = isRetaining ? createExpiringCache(memory, 1, IDLE_TIMEOUT) : temporary;
         chunks = isRetaining ? createExpiringCache(memory, 2, IDLE_TIMEOUT) : temporary;
@@ -105,6 +120,10 @@ public final class ComputeCaches implements ColumnAggregator.CacheFactory {
 
     public Cache<Object, Sized> getKeyRows() {
         return keyRows;
+    }
+
+    public Cache<Object, Sized> getMaintenanceRows() {
+        return maintenanceRows;
     }
 
     public Cache<Object, Sized> getSmallResults() {
@@ -138,7 +157,7 @@ public final class ComputeCaches implements ColumnAggregator.CacheFactory {
 
     @Override
     public void onDictionaryEvicted() {
-        Thread.startVirtualThread(() -> List.of(columns, smallResults, chunks, keyRows, temporary)
+        Thread.startVirtualThread(() -> List.of(columns, smallResults, chunks, keyRows, maintenanceRows, temporary)
                 .forEach(cache -> cache.asMap().values().removeIf(Sized::hasEvictedDictionary)));
     }
 
@@ -184,7 +203,8 @@ public final class ComputeCaches implements ColumnAggregator.CacheFactory {
 
     public void clear() {
         shardRows.invalidateAll();
-        List.of(columns, smallResults, chunks, keyRows, temporary).forEach(Cache::invalidateAll);
+        List.of(columns, smallResults, chunks, keyRows, maintenanceRows, temporary)
+                .forEach(Cache::invalidateAll);
     }
 
     /** A pool beyond half of the heap leaves little for what it does not count, so the collector may then drop columns. */

@@ -60,6 +60,20 @@ public final class GatheredBlock implements Block, Sized {
             return new Part(block, IntStream.range(0, block.getRowCount()).toArray(), sign, null);
         }
 
+        /** Returns the rows of each value of a column of integers, which is not NULL in any of them. */
+        public Map<Long, Part> divideByValue(String name) {
+            long[] values = rows.length == 0 ? new long[0] : block.readRows(new ColumnForm(name, null, null), rows);
+            Map<Long, IntStream.Builder> builders = new HashMap<>();
+            for (int index = 0; index < rows.length; index++) {
+                builders.computeIfAbsent(values[index], _ -> IntStream.builder())
+                        .add(rows[index]);
+            }
+            Map<Long, Part> parts = new HashMap<>();
+            builders.forEach((value, builder) ->
+                    parts.put(value, new Part(block, builder.build().toArray(), sign, columns)));
+            return parts;
+        }
+
         private IntRanges getSiteIds() {
             return block instanceof GatheredBlock gathered ? gathered.siteIds : IntRanges.of(block.getSiteId());
         }
@@ -120,9 +134,14 @@ public final class GatheredBlock implements Block, Sized {
         return new GatheredBlock(List.of(new Part(this, rows, sign, null)));
     }
 
+    /** Returns true only if every row has one of some sites. */
+    public boolean hasOnlySites(IntRanges selectedSiteIds) {
+        return selectedSiteIds.containsAll(siteIds);
+    }
+
     /** Returns the rows of some sites. */
     public GatheredBlock selectSites(IntRanges selectedSiteIds) {
-        if (selectedSiteIds.containsAll(siteIds)) {
+        if (hasOnlySites(selectedSiteIds)) {
             return this;
         }
         long[] rowSites = readColumn(SITE_FORM);

@@ -120,7 +120,7 @@ final class AggregateFiles {
         });
         MaterializedAggregate aggregate = new MaterializedAggregate(
                 format, description.getShape(table.date()), description.siteIds(), entry.partitionLength());
-        aggregate.setFirstRevision(
+        aggregate.setLoadedRevision(
                 new Revision(
                         entry.version(),
                         entry.sites(),
@@ -132,8 +132,7 @@ final class AggregateFiles {
                                         piece.dates(),
                                         piece.isSigned()))
                                 .toList()),
-                description.rowsPerSourceRow());
-        aggregate.recordRemoteUse(description);
+                description);
         savedStates.put(aggregate, state);
         return aggregate;
     }

@@ -60,7 +60,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Compares reads of materialized aggregates with plain SQL, while rows, reference tables and replicas change. The
@@ -222,7 +221,6 @@ class MaterializedAggregateTest {
 
     /** The read can scan instead, or leave its worker to other tasks. */
     @Test
-    @ExpectedToFail(value = "hub_stalls_after_restart", withExceptions = AssertionError.class)
     void readDoesNotBlockWhileAnotherTaskHoldsManyChangedRows() throws InterruptedException {
         String sql = "SELECT channel, site_id, sum(amount) FROM sales GROUP BY 1, 2";
         replaceEvaluator(4 << 20, TaskSizes.DEFAULT, NEVER);

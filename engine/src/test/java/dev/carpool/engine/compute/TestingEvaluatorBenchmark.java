@@ -159,7 +159,13 @@ public final class TestingEvaluatorBenchmark {
         runStep("new-burst", newBurst, 0);
         if (getOption("restart", 0) == 1) {
             restartEvaluator();
+            startSecond += getOption("outage_s", 0);
+            version = data.advance(startSecond);
+            // As at a hub, the burst does not wait for the maintenance of its version.
+            CompletableFuture<?> maintained =
+                    CompletableFuture.runAsync(() -> evaluator.advance(data, version), Thread::startVirtualThread);
             runStep("restarted-burst", newBurst, 0);
+            maintained.join();
         }
         runStep("traffic", first.listTraffic(burstCount, gapSeconds), gapSeconds);
         runStep("repeated-burst", newBurst, 0);

@@ -73,6 +73,10 @@ public final class Aggregation extends BlockScan {
         return groups.getByteCount() + accumulators.getByteCount() + (codeSets == null ? 0 : codeSets.getByteCount());
     }
 
+    public int getGroupCount() {
+        return accumulators.getGroupCount();
+    }
+
     /** Returns the aggregate rows so far. */
     public List<ColumnBatch> finish() {
         return finishUndatedBlocks().stream().map(ColumnBlock::toBatch).toList();
