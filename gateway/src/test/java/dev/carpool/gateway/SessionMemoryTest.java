@@ -82,6 +82,23 @@ final class SessionMemoryTest {
         }
     }
 
+    /** It is as large for HEAP_MIB as the largest message for a heap of 384 MiB. */
+    @Test
+    void insertOfManyShortValuesFitsTheHeap(@TempDir Path directory) throws Exception {
+        int rowCount = (2 << 20) / "(1,1),".length();
+        Process server = startServer(directory);
+        try (Connection connection =
+                        DriverManager.getConnection(readUrl(server) + "?preferQueryMode=simple", "ann", "ann");
+                Statement statement = connection.createStatement()) {
+            statement.execute("CREATE TEMP TABLE pairs (a integer, b integer)");
+
+            assertThat(statement.executeUpdate("INSERT INTO pairs VALUES %s(2,3)".formatted("(1,1),".repeat(rowCount))))
+                    .isEqualTo(rowCount + 1);
+        } finally {
+            server.destroyForcibly().waitFor();
+        }
+    }
+
     /** The stalled messages exceed their user's share of the heap. */
     @Test
     void stalledSendersDelayNoOtherSession(@TempDir Path directory) throws Exception {

@@ -12,13 +12,17 @@ import dev.carpool.gateway.session.SessionStatement.Delete;
 import dev.carpool.gateway.session.SessionStatement.Insert;
 import dev.carpool.gateway.session.SessionStatement.Query;
 import dev.carpool.gateway.session.SessionStatement.Truncate;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** Parses COPY, and the statements that change views, tables and schemas. */
 final class RelationStatementParser {
+    private static final int MAX_SHARED_VALUE_LENGTH = 4;
+
     private final StatementCursor cursor;
 
     RelationStatementParser(StatementCursor cursor) {
@@ -57,10 +61,7 @@ final class RelationStatementParser {
                 || (cursor.peek(1).is("values") && cursor.peek(2).is("("));
         List<String> columnNames = isAtQuery ? List.of() : cursor.readColumnNames();
         Token first = cursor.readToken();
-        List<List<String>> rows = first.is("values")
-                ? cursor.parseList(() -> cursor.parseParenthesizedList(
-                        () -> cursor.accept("default") ? "NULL" : cursor.readTextUntil(",")))
-                : List.of();
+        List<List<String>> rows = first.is("values") ? parseRows() : List.of();
         boolean isPlainList = cursor.isAtEnd();
         while (!cursor.isAtEnd()) {
             if (cursor.accept("on", "conflict") || cursor.next().is("returning")) {
@@ -68,6 +69,15 @@ final class RelationStatementParser {
             }
         }
         return new Insert(name, columnNames, cursor.readQueryFrom(first), isPlainList ? rows : List.of());
+    }
+
+    /** A large list has millions of values, so its rows have no spare capacity, and equal short values share a string. */
+    private List<List<String>> parseRows() {
+        Map<String, String> shortValues = new HashMap<>();
+        return cursor.parseList(() -> List.copyOf(cursor.parseParenthesizedList(() -> {
+            String sql = cursor.accept("default") ? "NULL" : cursor.readTextUntil(",");
+            return sql.length() > MAX_SHARED_VALUE_LENGTH ? sql : shortValues.computeIfAbsent(sql, first -> first);
+        })));
     }
 
     private Delete parseDelete() {

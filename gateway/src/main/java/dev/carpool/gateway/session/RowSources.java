@@ -177,7 +177,7 @@ final class RowSources {
             if (rows.size() % CANCELLATION_CHECK_ROW_COUNT == CANCELLATION_CHECK_ROW_COUNT - 1) {
                 queries.checkCancellation(startNanos, "");
             }
-            List<@Nullable String> texts = new ArrayList<>();
+            List<@Nullable String> texts = new ArrayList<>(row.size());
             for (int index = 0; index < row.size(); index++) {
                 TableColumn column = columns.get(indexes.get(index));
                 ConstantRows.Constant constant = ConstantRows.findSimpleConstant(row.get(index), rowContext)

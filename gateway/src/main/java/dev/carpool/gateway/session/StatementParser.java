@@ -54,7 +54,7 @@ public final class StatementParser {
     /** Like {@link #parseAll}, with each statement's comments. */
     public static List<StatementSource> parseSources(String sql) {
         QueryRequest.checkSqlLength(sql);
-        return parseStatements(sql);
+        return parseStatements(sql, Lexer.tokenize(sql));
     }
 
     /** Parses the text of a Parse message. */
@@ -69,7 +69,7 @@ public final class StatementParser {
 
     /** Parses a text above {@link QueryRequest#MAX_SQL_LENGTH}, which must be one INSERT with a VALUES list, as bulk loaders send it. */
     public static StatementSource parseLargeInsert(String sql) {
-        List<StatementSource> statements = parseStatements(sql);
+        List<StatementSource> statements = parseStatements(sql, new PackedTokens(sql));
         if (statements.size() != 1
                 || !(statements.getFirst().statement() instanceof Insert insert)
                 || insert.rows().isEmpty()) {
@@ -78,8 +78,7 @@ public final class StatementParser {
         return statements.getFirst();
     }
 
-    private static List<StatementSource> parseStatements(String sql) {
-        List<Token> tokens = Lexer.tokenize(sql);
+    private static List<StatementSource> parseStatements(String sql, List<Token> tokens) {
         List<StatementSource> statements = new ArrayList<>();
         int start = 0;
         for (int end = 0; end <= tokens.size(); end++) {
