@@ -65,6 +65,7 @@ final class DayQueries {
             onEntry.accept(Optional.of(timestampDays.addEntry(attempt, null)));
         } else {
             keyReader.readRows(
+                    query,
                     result,
                     firstPage,
                     rows -> onEntry.accept(rows.map(values -> timestampDays.addEntry(

@@ -12,19 +12,23 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reads the result of a key query from its hub, and restricts the query with it. */
 record KeyReader(HubCalls calls, Planners planners) {
+    private static final Logger LOG = LoggerFactory.getLogger(KeyReader.class);
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(20);
 
     /** Runs {@code onReady} once the next stage can start. If the result is unreadable, the query runs without reductions. */
     void applyKeys(
-            QueryStages stages,
+            PendingQuery query,
             ReductionAdvisor.Choice choice,
             Attempt attempt,
             ResultHandle result,
             @Nullable ResultPage firstPage,
             Runnable onReady) {
+        QueryStages stages = query.stages;
         Consumer<Optional<KeySet>> onKeys = keys -> {
             if (keys.isPresent()) {
                 boolean isRestricted = stages.applyKeys(choice, attempt, keys.get());
@@ -43,6 +47,7 @@ record KeyReader(HubCalls calls, Planners planners) {
             onKeys.accept(Optional.of(KeySet.UNKNOWN));
         } else {
             readRows(
+                    query,
                     result,
                     firstPage,
                     rows -> onKeys.accept(rows.map(
@@ -50,8 +55,9 @@ record KeyReader(HubCalls calls, Planners planners) {
         }
     }
 
-    /** Passes the rows of a result with at most one page to {@code onRows}, or empty if they are unreadable. */
+    /** Passes the rows of a result with at most one page to {@code onRows}, or empty if they are unreadable. If it throws, the query fails. */
     void readRows(
+            PendingQuery query,
             ResultHandle result,
             @Nullable ResultPage firstPage,
             Consumer<Optional<List<List<@Nullable String>>>> onRows) {
@@ -66,8 +72,18 @@ record KeyReader(HubCalls calls, Planners planners) {
                     HubMethods.READ_PAGE,
                     key,
                     READ_TIMEOUT,
-                    page -> onRows.accept(decodeRows(page, key, result)),
-                    _ -> onRows.accept(Optional.empty()));
+                    page -> runCallback(query, () -> onRows.accept(decodeRows(page, key, result))),
+                    _ -> runCallback(query, () -> onRows.accept(Optional.empty())));
+        }
+    }
+
+    /** The event of a hub's reply knows no query, so an exception would leave this one to its timeout. */
+    private static void runCallback(PendingQuery query, Runnable callback) {
+        try {
+            callback.run();
+        } catch (RuntimeException | StackOverflowError e) {
+            LOG.error("Cannot apply the result of a key query: query_id={}", query.request.queryId(), e);
+            query.outcome.completeExceptionally(CarpoolException.from(e));
         }
     }
 

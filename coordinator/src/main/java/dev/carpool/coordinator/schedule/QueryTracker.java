@@ -322,7 +322,7 @@ final class QueryTracker {
             case Stage.FindKeys(ReductionAdvisor.Choice choice) -> {
                 answers.recordKeyQuery(attempt);
                 query.transitionTo(new QueryState.ReadingKeys());
-                keyReader.applyKeys(query.stages, choice, attempt, result, firstPage, () -> startStage(query));
+                keyReader.applyKeys(query, choice, attempt, result, firstPage, () -> startStage(query));
             }
             case Stage.FindDays _ -> dayQueries.readDays(query, attempt, result, firstPage, () -> startStage(query));
             case Stage.CountRows _ -> {
