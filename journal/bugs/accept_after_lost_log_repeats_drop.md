@@ -20,4 +20,4 @@ A refusal at the site would keep the values, but leave a log that no command can
 **Cost:** A drop reaches a site up to two more exchanges with the leader later. If no node has the catalog of the newest change, as right after an upgrade, a drop that the coordinator lacks needs `confirm-restore` instead of `accept`.
 A site that was offline at every command has no say: an operator who confirms the lost history again drops its values too.
 
-**Test:** `SignedStateRestoreIT.hubThatReturnsAfterTheConfirmationDoesNotRepeatADrop` and `logThatHasMissedTheConfirmationDoesNotRepeatADrop`.
+**Test:** `SignedStateRestoreIT.hubThatReturnsAfterTheConfirmationDoesNotRepeatADrop` and `logThatHasMissedTheConfirmationDoesNotRepeatADrop`, which both failed before.
