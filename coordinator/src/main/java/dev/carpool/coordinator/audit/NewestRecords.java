@@ -36,7 +36,7 @@ final class NewestRecords {
         if (records.add(record)) {
             byteCount += estimateBytes(record);
         }
-        while (records.size() > maxCount || byteCount > maxBytes) {
+        while (records.size() > maxCount || (byteCount > maxBytes && records.size() > 1)) {
             if (records.size() <= maxCount) {
                 newestDropped =
                         newestDropped == null || RecordFilter.NEWEST_FIRST.compare(records.getLast(), newestDropped) < 0
@@ -52,6 +52,11 @@ final class NewestRecords {
         return newestDropped != null || records.size() >= maxCount;
     }
 
+    /** Returns a time before which no record can change the outcome. */
+    long getMinRelevantTimeMs() {
+        return isFull() ? RecordFiles.getTimeMs(newestDropped == null ? records.getLast() : newestDropped) : 0;
+    }
+
     /** Returns the records, newest first, or throws PROGRAM_LIMIT_EXCEEDED if one of them did not fit. */
     List<JsonNode> toList() {
         if (newestDropped != null && records.headSet(newestDropped).size() < maxCount) {
@@ -61,6 +66,11 @@ final class NewestRecords {
                             .formatted(maxCount, maxBytes >> 20, Math.max(1, records.size() / 2)));
         }
         return List.copyOf(records);
+    }
+
+    /** Returns the records that are newer than each one that did not fit, newest first. The newest record always fits. */
+    List<JsonNode> listFittingRecords() {
+        return List.copyOf(newestDropped == null ? records : records.headSet(newestDropped));
     }
 
     private static long estimateBytes(JsonNode node) {

@@ -2,8 +2,6 @@ package dev.carpool.coordinator.audit;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.carpool.coordinator.audit.HistoryRepair.Period;
-import dev.carpool.core.CarpoolException;
-import dev.carpool.core.ErrorCode;
 import java.util.List;
 import java.util.Map;
 
@@ -14,6 +12,7 @@ import java.util.Map;
  */
 record RecordCursor(Period period, List<JsonNode> lastRecords) {
     private static final int BATCH_SIZE = 4000;
+    private static final long BATCH_BYTES = 24 << 20;
 
     /** The next records, and those that follow them. */
     record Batch(List<JsonNode> records, RecordCursor remaining) {}
@@ -22,7 +21,7 @@ record RecordCursor(Period period, List<JsonNode> lastRecords) {
         this(period, List.of());
     }
 
-    /** Reads from the latest hour of the period that has a file. */
+    /** Reads from the latest hour of the period that has a file. Each batch is as large as fits. */
     Batch readBatch(RecordFiles files) {
         long hourMs = files.findLatestHourMs(period.toMs()).orElse(-RecordFiles.HOUR_MS);
         Period hour = new Period(
@@ -30,27 +29,18 @@ record RecordCursor(Period period, List<JsonNode> lastRecords) {
         if (hour.isEmpty()) {
             return new Batch(List.of(), new RecordCursor(hour));
         }
-        for (int limit = BATCH_SIZE; ; limit = Math.ceilDiv(limit, 8)) {
-            try {
-                return readBatch(files, hour, limit);
-            } catch (CarpoolException e) {
-                if (e.getCode() != ErrorCode.PROGRAM_LIMIT_EXCEEDED || limit == 1) {
-                    throw e;
-                }
-            }
-        }
-    }
-
-    private Batch readBatch(RecordFiles files, Period hour, int limit) {
-        List<JsonNode> found = files.findRecords(
-                new RecordFilter(hour.fromMs(), hour.toMs(), 0, Long.MAX_VALUE, Map.of(), limit),
-                record -> lastRecords.stream().allMatch(last -> RecordFilter.NEWEST_FIRST.compare(last, record) < 0));
+        NewestRecords newest = new NewestRecords(BATCH_SIZE, BATCH_BYTES);
+        files.collectRecords(
+                new RecordFilter(hour.fromMs(), hour.toMs(), 0, Long.MAX_VALUE, Map.of(), BATCH_SIZE),
+                record -> lastRecords.stream().allMatch(last -> RecordFilter.NEWEST_FIRST.compare(last, record) < 0),
+                newest);
+        List<JsonNode> found = newest.listFittingRecords();
         return new Batch(
                 found,
-                found.size() < limit
-                        ? new RecordCursor(new Period(period.fromMs(), hour.fromMs() - 1))
-                        : new RecordCursor(
+                newest.isFull()
+                        ? new RecordCursor(
                                 new Period(period.fromMs(), RecordFiles.getTimeMs(found.getLast())),
-                                List.of(found.getLast())));
+                                List.of(found.getLast()))
+                        : new RecordCursor(new Period(period.fromMs(), hour.fromMs() - 1)));
     }
 }

@@ -25,8 +25,11 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
@@ -49,6 +52,7 @@ final class RecordFiles {
     private static final DateTimeFormatter FILE_NAME =
             DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH'.v1.jsonl'").withZone(ZoneOffset.UTC);
     private static final Pattern HOUR_PREFIX = Pattern.compile("\\d{4}-\\d\\d-\\d\\dT\\d\\d");
+    private static final Pattern TIME_PREFIX = Pattern.compile("\\{\"time_ms\":(\\d{1,18}),");
     private static final String COMPRESSED_SUFFIX = ".gz";
     private static final long MIN_PART_BYTES = 16 << 10;
     private static final long MAX_PART_BYTES = 16 << 20;
@@ -60,6 +64,9 @@ final class RecordFiles {
     private final Path directory;
     private final long maxByteCount;
     private final Set<Path> terminatedFiles = new HashSet<>();
+
+    /** The times of the records in each compressed part that a search has read. Such a part never changes. */
+    private final Map<File, LongSummaryStatistics> timesByPart = new ConcurrentHashMap<>();
 
     RecordFiles(Path directory, long maxByteCount) {
         this.directory = directory;
@@ -126,21 +133,26 @@ final class RecordFiles {
 
     /** Returns the newest records that match, newest first. It throws PROGRAM_LIMIT_EXCEEDED if they are too large. */
     List<JsonNode> findRecords(RecordFilter filter) {
-        return findRecords(filter, _ -> true);
+        NewestRecords found = new NewestRecords(filter.limit());
+        collectRecords(filter, _ -> true, found);
+        return found.toList();
     }
 
-    List<JsonNode> findRecords(RecordFilter filter, Predicate<JsonNode> condition) {
-        NewestRecords found = new NewestRecords(filter.limit());
+    void collectRecords(RecordFilter filter, Predicate<JsonNode> condition, NewestRecords found) {
         Predicate<String> lineFilter = filter.createLineFilter();
+        Consumer<String> collector = line -> {
+            JsonNode record = lineFilter.test(line) ? parseLine(line) : Json.MAPPER.missingNode();
+            if (record.isObject() && filter.matches(record) && condition.test(record)) {
+                found.addRecord(record);
+            }
+        };
         for (long hour = filter.toMs() / HOUR_MS; hour >= filter.fromMs() / HOUR_MS && !found.isFull(); hour--) {
-            readLines(getFile(hour * HOUR_MS), line -> {
-                JsonNode record = lineFilter.test(line) ? parseLine(line) : Json.MAPPER.missingNode();
-                if (record.isObject() && filter.matches(record) && condition.test(record)) {
-                    found.addRecord(record);
-                }
-            });
+            readLines(
+                    getFile(hour * HOUR_MS),
+                    times -> times.getMin() <= filter.toMs()
+                            && times.getMax() >= Math.max(filter.fromMs(), found.getMinRelevantTimeMs()),
+                    collector);
         }
-        return found.toList();
     }
 
     /** Returns the files of the filter's period as they are now. */
@@ -182,6 +194,7 @@ final class RecordFiles {
         try {
             for (File file : listFiles().reversed()) {
                 if (byteCount > maxByteCount && file.getName().endsWith(COMPRESSED_SUFFIX)) {
+                    timesByPart.remove(file);
                     Files.deleteIfExists(file.toPath());
                 } else {
                     byteCount += file.length();
@@ -222,26 +235,42 @@ final class RecordFiles {
         terminatedFiles.remove(file);
     }
 
-    /** Reads every file of an hour. */
-    private void readLines(Path hourFile, Consumer<String> consumer) {
-        String prefix = getHourPrefix(hourFile);
+    /** Reads the files of an hour, newest first. It skips each part with known times that {@code isRelevant} rejects. */
+    private void readLines(Path hourFile, Predicate<LongSummaryStatistics> isRelevant, Consumer<String> consumer) {
         compressionLock.readLock().lock();
         try {
-            listFiles(prefix).forEach(file -> readFile(file, consumer));
+            for (File file : listFiles(getHourPrefix(hourFile)).reversed()) {
+                LongSummaryStatistics knownTimes = timesByPart.get(file);
+                if (knownTimes == null || isRelevant.test(knownTimes)) {
+                    LongSummaryStatistics times = new LongSummaryStatistics();
+                    if (readFile(file, consumer.andThen(line -> times.accept(parseTimeMs(line))))
+                            && file.getName().endsWith(COMPRESSED_SUFFIX)) {
+                        timesByPart.put(file, times);
+                    }
+                }
+            }
         } finally {
             compressionLock.readLock().unlock();
         }
     }
 
-    /** A damaged file yields the lines before the damage. */
-    private static void readFile(File file, Consumer<String> consumer) {
+    /** Returns the time of a line's record, or 0 if it has none. */
+    private static long parseTimeMs(String line) {
+        Matcher prefix = TIME_PREFIX.matcher(line);
+        return prefix.lookingAt() ? Long.parseLong(prefix.group(1)) : getTimeMs(parseLine(line));
+    }
+
+    /** Returns false for a damaged file, which yields the lines before the damage. */
+    private static boolean readFile(File file, Consumer<String> consumer) {
         try (InputStream input = Files.newInputStream(file.toPath());
                 BufferedReader reader = new BufferedReader(new InputStreamReader(
                         file.getName().endsWith(COMPRESSED_SUFFIX) ? new GZIPInputStream(input, 1 << 16) : input,
                         StandardCharsets.UTF_8))) {
             reader.lines().forEach(consumer);
+            return true;
         } catch (IOException | UncheckedIOException e) {
             LOG.warn("Skipping the rest of {}: {}", file, e.toString());
+            return false;
         }
     }
 

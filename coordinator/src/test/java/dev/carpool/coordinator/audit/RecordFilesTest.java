@@ -88,6 +88,57 @@ class RecordFilesTest {
     }
 
     @Test
+    void cursorFillsEachBatchWithLargeRecords() throws IOException {
+        RecordFiles files = new RecordFiles(directory, 1 << 30);
+        String sql = "x".repeat(800_000);
+        for (long index = 0; index < 70; index++) {
+            long timeMs = index * 37 % 70;
+            files.append(
+                    List.of(Json.MAPPER
+                            .createObjectNode()
+                            .put("time_ms", timeMs)
+                            .put("sql", sql)),
+                    false);
+        }
+
+        List<Integer> batchSizes = new ArrayList<>();
+        List<Long> times = new ArrayList<>();
+        RecordCursor cursor = new RecordCursor(new HistoryRepair.Period(0, Long.MAX_VALUE));
+        while (!cursor.period().isEmpty()) {
+            RecordCursor.Batch batch = cursor.readBatch(files);
+            batchSizes.add(batch.records().size());
+            batch.records().forEach(record -> times.add(RecordFiles.getTimeMs(record)));
+            cursor = batch.remaining();
+        }
+
+        assertThat(batchSizes).containsExactly(15, 15, 15, 15, 10);
+        assertThat(times.reversed()).isEqualTo(LongStream.range(0, 70).boxed().toList());
+    }
+
+    @Test
+    void laterSearchReadsOnlyThePartsThatCanChangeItsOutcome() throws IOException {
+        RecordFiles files = new RecordFiles(directory, 1 << 30);
+        for (long[] times : new long[][] {{1, 2}, {3, 8}, {4, 5}, {6, 7}}) {
+            files.append(createRecords(times), false);
+            files.compressAndExpire(HOUR_MS);
+        }
+        assertThat(findTimes(files, 2)).containsExactly(8L, 7L);
+
+        List<Long> readTimes = new ArrayList<>();
+        NewestRecords found = new NewestRecords(2);
+        files.collectRecords(
+                new RecordFilter(0, 9, 0, Long.MAX_VALUE, Map.of(), 2),
+                record -> readTimes.add(RecordFiles.getTimeMs(record)),
+                found);
+
+        assertThat(found.toList()).extracting(RecordFiles::getTimeMs).containsExactly(8L, 7L);
+        assertThat(readTimes).containsExactly(6L, 7L, 3L, 8L);
+        assertThat(files.findRecords(new RecordFilter(2, 4, 0, Long.MAX_VALUE, Map.of(), 9)))
+                .extracting(RecordFiles::getTimeMs)
+                .containsExactly(4L, 3L, 2L);
+    }
+
+    @Test
     void oldestHoursExpireBeyondTheSizeLimit() throws IOException {
         RecordFiles files = new RecordFiles(directory, 30);
         files.append(createRecords(0, HOUR_MS, 2 * HOUR_MS), false);
