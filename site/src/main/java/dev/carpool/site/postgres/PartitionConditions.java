@@ -117,9 +117,11 @@ final class PartitionConditions {
                 .isPresent();
     }
 
+    /** Another declared type, such as char(n) or jsonb, can convert different texts to one value. */
     private static boolean isPlainText(SourceTable table, ColumnSchema column) {
-        return column.type().getDuckDbType().equals("VARCHAR")
-                && column.type().kind() != SqlType.Kind.NUMERIC
+        SqlType type = column.type();
+        return ((type.isString() && !type.isBlankPadded())
+                        || type.findEnumLabels().isPresent())
                 && table.findColumn(column)
                         .filter(source ->
                                 source.isEnum() || Set.of("text", "varchar").contains(source.baseType()))

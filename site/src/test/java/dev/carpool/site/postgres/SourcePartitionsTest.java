@@ -84,6 +84,28 @@ class SourcePartitionsTest extends TestingSourceBase {
         assertNoVersionLacksThePartition();
     }
 
+    /** The declared type makes the bounds of the two partitions equal. */
+    @ParameterizedTest
+    @ValueSource(strings = {"char(5)", "jsonb"})
+    void dropsAPartitionWhoseBoundIsConvertedToThatOfAnother(String declaredType) throws SQLException {
+        createSite("", """
+                CREATE TABLE t (id int, amount int, code varchar) PARTITION BY LIST (code);
+                CREATE TABLE t_padded PARTITION OF t FOR VALUES IN ('1 ');
+                CREATE TABLE t_1 PARTITION OF t FOR VALUES IN ('1');
+                CREATE TABLE t_2 PARTITION OF t FOR VALUES IN ('2');
+                ALTER TABLE t REPLICA IDENTITY FULL;
+                ALTER TABLE t_padded REPLICA IDENTITY FULL;
+                ALTER TABLE t_1 REPLICA IDENTITY FULL;
+                ALTER TABLE t_2 REPLICA IDENTITY FULL;
+                INSERT INTO t VALUES (1, 1, '1'), (2, 2, '2');
+                """, "CREATE TABLE t (id int, amount int, code %s)".formatted(declaredType));
+        site.startAndAwait();
+
+        site.execute("DROP TABLE t_1");
+
+        site.assertEqualToSource(ROWS, "t");
+    }
+
     @Test
     void keepsEachVersionOfAnOutageWithoutAPartitionedTable() throws SQLException {
         createSite("CREATE TABLE t (id int PRIMARY KEY, amount int)");
