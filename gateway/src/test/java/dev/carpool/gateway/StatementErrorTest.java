@@ -1,11 +1,14 @@
 package dev.carpool.gateway;
 
+import static dev.carpool.gateway.TestingCoordinators.queryRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.carpool.core.ErrorCode;
 import dev.carpool.core.Json;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -58,10 +61,27 @@ final class StatementErrorTest {
         assertThat(runStatement("CREATE TABLE missing.budget (id int)")).isEqualTo("400 3F000");
     }
 
+    @Test
+    void dataArrivesUnchangedOrIsRefused() throws SQLException {
+        String bodyFormat = "{\"sql\": \"COPY names FROM STDIN (ENCODING '%s')\", \"data\": \"%s\"}";
+        runStatement("CREATE TABLE names (name text)");
+
+        assertThat(sendBody(bodyFormat.formatted("WIN1252", "Café"))).startsWith("200");
+        assertThat(sendBody(bodyFormat.formatted("WIN1252", "Łódź"))).isEqualTo("400 22021");
+        assertThat(sendBody(bodyFormat.formatted("UTF8", "\\ud83d"))).isEqualTo("400 22021");
+
+        try (Connection connection = TestingSessions.connect(cluster, 0, "ann", "ann", "")) {
+            assertThat(queryRows(connection, "TABLE names")).containsExactly("Café");
+        }
+    }
+
     /** Returns the HTTP status and the SQLSTATE. */
     private static String runStatement(String sql) {
-        TestingCoordinators.Response response =
-                cluster.send(0, "ann", "POST", "/v1/statements", Json.toText(Map.of("sql", sql)));
+        return sendBody(Json.toText(Map.of("sql", sql)));
+    }
+
+    private static String sendBody(String body) {
+        TestingCoordinators.Response response = cluster.send(0, "ann", "POST", "/v1/statements", body);
         return response.status() + " " + response.getErrorCode();
     }
 }

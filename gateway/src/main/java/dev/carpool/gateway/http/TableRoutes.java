@@ -27,14 +27,15 @@ import dev.carpool.transport.http.HttpRequest;
 import dev.carpool.transport.http.HttpResponse;
 import dev.carpool.transport.http.Routes;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
+import java.nio.CharBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -119,8 +120,6 @@ public final class TableRoutes {
             throw new CarpoolException(
                     ErrorCode.INVALID_PARAMETER_VALUE, "data must be given if and only if sql has one COPY FROM STDIN");
         }
-        Queue<ByteBuffer> data =
-                new ArrayDeque<>(List.of(StandardCharsets.UTF_8.encode(Objects.toString(body.data(), ""))));
         StatementAudit audit = new StatementAudit(auditLog, HistoryRoutes.getActor(request));
         try (Session session = new Session(
                 service,
@@ -130,7 +129,8 @@ public final class TableRoutes {
                         0,
                         Map.of("timezone", "UTC"),
                         () -> false,
-                        (_, _) -> data::poll,
+                        (format, _) -> new ArrayDeque<>(
+                                List.of(encodeData(Objects.toString(body.data(), ""), format.charset())))::poll,
                         audit,
                         _ -> ClusterActivity.NONE))) {
             List<Result> results = Lists.map(sources, source -> {
@@ -166,5 +166,18 @@ public final class TableRoutes {
                         Keywords.quoteIfNeeded(column.name()),
                         column.type().getPostgresName()))
                 .toList();
+    }
+
+    /** {@code data} is already text, so COPY must get it in the charset in which it decodes its input. */
+    private static ByteBuffer encodeData(String data, Charset charset) {
+        try {
+            return charset.newEncoder().encode(CharBuffer.wrap(data));
+        } catch (CharacterCodingException e) {
+            throw new CarpoolException(
+                    ErrorCode.CHARACTER_NOT_IN_REPERTOIRE,
+                    "data has an unpaired surrogate, or a character that encoding \"%s\" lacks; ENCODING is not needed over HTTP"
+                            .formatted(charset),
+                    e);
+        }
     }
 }
