@@ -54,7 +54,10 @@ record NormalizedQuery(
                 .map(column -> TextFormat.toText(column, settings))
                 .toList();
         List<SortKey> order = decomposer.getFragments().isEmpty() ? keys : addTieBreakers();
-        String residualSql = writer.toQuerySql(residual, values, order);
+        String suffix = order.isEmpty() && !decomposer.getFragments().isEmpty() && isUnordered(relation, catalog)
+                ? CompiledQuery.UNORDERED_SUFFIX
+                : "";
+        String residualSql = writer.toQuerySql(residual, values, order) + suffix;
         return new CompiledQuery(
                 decomposer.getFragments(),
                 residualSql,
@@ -64,7 +67,8 @@ record NormalizedQuery(
                 decomposer.findReductions(relation),
                 new ResidualPartitioner(decomposer)
                         .partitionResidual(
-                                residual, part -> new RelationWriter(catalog).toQuerySql(part, values, order)));
+                                residual,
+                                part -> new RelationWriter(catalog).toQuerySql(part, values, order) + suffix));
     }
 
     /**
@@ -95,6 +99,35 @@ record NormalizedQuery(
             case Relation.Apply apply -> isGrouped(apply.input());
             default -> false;
         };
+    }
+
+    /** Returns whether the rows follow those of a site table. Users expect the order of UNION ALL, VALUES and functions. */
+    private static boolean isUnordered(Relation relation, Catalog catalog) {
+        return switch (relation) {
+            case Relation.Scan scan ->
+                catalog.findTable(scan.name())
+                        .filter(table -> !table.isReference())
+                        .isPresent();
+            case Relation.Project project -> isUnordered(project.input(), catalog);
+            case Relation.Filter filter -> isUnordered(filter.input(), catalog);
+            case Relation.Window window -> isUnordered(window.input(), catalog);
+            case Relation.Apply apply -> isUnordered(apply.input(), catalog);
+            case Relation.Sort sort -> sort.keys().isEmpty() && isUnordered(sort.input(), catalog);
+            case Relation.Join join ->
+                !hasOrderedInput(join)
+                        && Stream.of(join.left(), join.right())
+                                .anyMatch(input -> isGrouped(input) || isUnordered(input, catalog));
+            default -> false;
+        };
+    }
+
+    /** Returns whether an input has an order that users may expect {@code join} to keep. */
+    private static boolean hasOrderedInput(Relation.Join join) {
+        return Relations.streamNodes(join)
+                .anyMatch(node -> node instanceof Relation.TableFunction
+                        || node instanceof Relation.Values
+                        || node instanceof Relation.Sort
+                        || node instanceof Relation.Recursive);
     }
 
     private static boolean keepsEveryRow(Relation relation) {

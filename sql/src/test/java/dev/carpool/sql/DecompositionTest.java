@@ -33,7 +33,6 @@ import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares decomposed queries with PostgreSQL, and their fragments with the expected ones. */
 class DecompositionTest {
@@ -137,10 +136,21 @@ class DecompositionTest {
                 .isEqualTo(databases.queryPostgres(sql + " " + tieBreakers));
     }
 
-    @Test
-    @ExpectedToFail(value = "unordered_rows_are_not_computed_again", withExceptions = AssertionError.class)
-    void rowsWithoutASortOrAnAggregationHaveAFixedOrder() {
-        outputColumnsOrderTheRowsThatTheQueryDoesNot("SELECT product_id, site_id FROM sales", "ORDER BY 1, 2");
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "SELECT * FROM sales WHERE product_id < 5 LIMIT 1000 | true",
+                "SELECT region, receipt_id FROM sites JOIN sales USING (site_id) | true",
+                "SELECT * FROM sites LEFT JOIN (SELECT site_id, count(*) FROM sales GROUP BY 1) s USING (site_id) | true",
+                "SELECT site_id FROM (SELECT * FROM sales ORDER BY product_id DESC LIMIT 5) s | false",
+                "SELECT site_id FROM sales UNION ALL SELECT 0 | false",
+                "SELECT n, site_id FROM generate_series(9, 1, -1) n JOIN sales ON n = product_id | false",
+                "SELECT region, (SELECT count(*) FROM sales) FROM sites | false"
+            })
+    void hubSortsOnlyRowsThatFollowASiteTable(String sql, boolean isUnordered) {
+        assertThat(databases.compile(sql).residualSql().endsWith(CompiledQuery.UNORDERED_SUFFIX))
+                .isEqualTo(isUnordered);
     }
 
     @ParameterizedTest

@@ -38,6 +38,9 @@ public record CompiledQuery(
     /** A token in residualSql that the executor replaces with the snapshot version, as an integer literal. */
     public static final String SNAPSHOT_VERSION_TOKEN = "\0snapshot_version\0";
 
+    /** The end of a residualSql whose rows the executor may sort, since their order depends on the hubs. */
+    public static final String UNORDERED_SUFFIX = " /* unordered */";
+
     public CompiledQuery {
         fragments = List.copyOf(fragments);
         columns = List.copyOf(columns);

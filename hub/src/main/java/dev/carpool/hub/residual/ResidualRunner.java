@@ -124,8 +124,11 @@ public final class ResidualRunner {
             CompletableFuture<?> query) {
         ResultLimit limit = ResultLimit.choose(maxResultSize >> 20, request.maxResultMib());
         Optional<List<List<@Nullable String>>> rows = interpreter.interpretResidual(request, chunks, references);
+        boolean isUnordered = request.residualSql().endsWith(CompiledQuery.UNORDERED_SUFFIX);
         if (rows.isPresent()) {
-            return EncodedResult.encodeRows(limit, spillDirectory, rows.get()::forEach);
+            return isUnordered
+                    ? EncodedResult.encodeUnorderedRows(limit, spillDirectory, rows.get())
+                    : EncodedResult.encodeRows(limit, spillDirectory, rows.get()::forEach);
         }
         Metrics.counter("carpool.hub.duckdb_residuals").increment();
         Statement statement = new Statement(request.inputs(), request.getReferenceTables(), request.residualSql());
@@ -133,6 +136,7 @@ public final class ResidualRunner {
         return memoryGuard.call(() -> EncodedResult.encodeVectors(
                 limit,
                 spillDirectory,
+                isUnordered,
                 consumer -> executeStatement(
                         statement,
                         version,

@@ -42,10 +42,32 @@ public final class EncodedResult implements AutoCloseable {
         this.digest = digest;
     }
 
-    /** Like {@link #encodeRows}, for rows in DuckDB's memory. */
+    /** Like {@link #encodeRows}, for rows in DuckDB's memory. With {@code isUnordered}, {@link RowSorter} orders them. */
     public static EncodedResult encodeVectors(
-            ResultLimit limit, Path spillDirectory, Consumer<Consumer<TextVectors>> source) {
-        return encodePages(limit, spillDirectory, builder -> source.accept(builder::addVectors));
+            ResultLimit limit, Path spillDirectory, boolean isUnordered, Consumer<Consumer<TextVectors>> source) {
+        return encodePages(limit, spillDirectory, builder -> {
+            RowSorter sorter = new RowSorter(builder::addRow);
+            source.accept(vectors -> {
+                if (!isUnordered || !sorter.tryAddVectors(vectors)) {
+                    builder.addVectors(vectors);
+                }
+            });
+            sorter.finish();
+        });
+    }
+
+    /** Like {@link #encodeRows}, in the order of {@link RowSorter}. */
+    public static EncodedResult encodeUnorderedRows(
+            ResultLimit limit, Path spillDirectory, List<List<@Nullable String>> rows) {
+        return encodeRows(limit, spillDirectory, output -> {
+            RowSorter sorter = new RowSorter(output);
+            for (List<@Nullable String> row : rows) {
+                if (!sorter.tryAddRow(row)) {
+                    output.accept(row);
+                }
+            }
+            sorter.finish();
+        });
     }
 
     /**

@@ -64,6 +64,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -145,6 +146,17 @@ class HubExecutorTest {
                         + ")::VARCHAR FROM \"$fragment0\", \"stores\""))
                 .containsExactly(List.of("17"));
         assertThat(hubs.values()).allSatisfy(hub -> assertThat(hub.readCount).hasValue(1));
+    }
+
+    @Test
+    void sortsAnUnorderedResult() {
+        openWindow(1, IntRanges.of(3));
+
+        assertThat(runForRows(
+                        "SELECT nullif(-n, 7)::VARCHAR FROM range(-15000, 0) t(n)" + CompiledQuery.UNORDERED_SUFFIX))
+                .hasSize(15_000)
+                .startsWith(List.of("1"), List.of("2"))
+                .endsWith(List.of("15000"), Collections.singletonList(null));
     }
 
     @Test

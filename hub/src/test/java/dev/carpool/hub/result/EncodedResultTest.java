@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.carpool.core.fairness.ResultLimit;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EncodedResultTest {
     private static final ResultLimit LIMIT = ResultLimit.choose(1024, 0);
@@ -28,6 +32,41 @@ class EncodedResultTest {
                 .isEqualTo(1);
         assertThatThrownBy(() -> EncodedResult.encodeRows(LIMIT, directory, rows::forEach))
                 .hasMessageContaining("A row of the result");
+    }
+
+    @Test
+    void unorderedRowsGetTheSamePagesInAnyOrder() {
+        List<String> values = Arrays.asList(
+                "", "\0", "-3", "a", "a\"b", "\u00e9\uD83D\uDE00", "9", "9.5", "10", "1".repeat(300), null);
+        List<List<String>> rows = values.stream()
+                .flatMap(first -> values.stream().map(second -> Arrays.asList(first, second)))
+                .toList();
+        List<List<String>> shuffled = new ArrayList<>(rows);
+        Collections.shuffle(shuffled, new Random(1));
+
+        assertThat(EncodedResult.encodeUnorderedRows(LIMIT, directory, shuffled).getDigest())
+                .isEqualTo(EncodedResult.encodeRows(LIMIT, directory, rows::forEach)
+                        .getDigest());
+    }
+
+    @Test
+    void unorderedRowsBeyondTheBufferAreAllWritten() {
+        List<List<String>> rows = createRowsBeyondTheBuffer();
+
+        assertThat(EncodedResult.encodeUnorderedRows(LIMIT, directory, rows).getDigest())
+                .isEqualTo(EncodedResult.encodeRows(LIMIT, directory, rows::forEach)
+                        .getDigest());
+    }
+
+    @Test
+    @ExpectedToFail(value = "unordered_rows_are_not_computed_again", withExceptions = AssertionError.class)
+    void largeUnorderedResultGetsTheSamePagesInAnyOrder() {
+        List<List<String>> rows = createRowsBeyondTheBuffer();
+
+        assertThat(EncodedResult.encodeUnorderedRows(LIMIT, directory, rows.reversed())
+                        .getDigest())
+                .isEqualTo(EncodedResult.encodeUnorderedRows(LIMIT, directory, rows)
+                        .getDigest());
     }
 
     @Test
@@ -51,5 +90,11 @@ class EncodedResultTest {
                     .isTrue();
         }
         assertThat(directory).isEmptyDirectory();
+    }
+
+    private static List<List<String>> createRowsBeyondTheBuffer() {
+        return IntStream.range(0, 20)
+                .mapToObj(index -> List.of(index + "x".repeat(RowSorter.MAX_BUFFERED_BYTES / 10)))
+                .toList();
     }
 }
