@@ -71,6 +71,9 @@ public final class QueryTable {
 
     record UserKey(String userName, String idempotencyKey) {}
 
+    /** Identifies the runs of a recurring query. */
+    public record UserRequest(String userName, @Nullable UUID requestDigest) {}
+
     /** The whole state. */
     record Snapshot(
             long nextQueryId,
@@ -178,6 +181,21 @@ public final class QueryTable {
                         ? Stream.of(succeeded.answer().result())
                         : Stream.empty())
                 .toList();
+    }
+
+    /** Returns the highest version of the unexpired answers over all sites, for each user and request. It scans them all. */
+    public synchronized Map<UserRequest, Long> indexAnswerVersions() {
+        Map<UserRequest, Long> versions = new HashMap<>();
+        for (Finished query : finishedQueries.values()) {
+            if (query.outcome() instanceof Outcome.Succeeded succeeded
+                    && succeeded.answer().excludedSites().isEmpty()) {
+                versions.merge(
+                        new UserRequest(query.userName(), query.requestDigest()),
+                        succeeded.answer().snapshotVersion(),
+                        Math::max);
+            }
+        }
+        return versions;
     }
 
     /** Returns the membership, once the first leader has committed it. */

@@ -4,6 +4,7 @@ import dev.carpool.coordinator.log.Command;
 import dev.carpool.coordinator.log.Outcome;
 import dev.carpool.coordinator.log.QueryLog;
 import dev.carpool.coordinator.log.QueryRecord;
+import dev.carpool.coordinator.log.QueryTable;
 import dev.carpool.coordinator.log.Submission;
 import dev.carpool.coordinator.schedule.QueryScheduler;
 import dev.carpool.coordinator.schedule.QueryScheduler.ScheduledQuery;
@@ -19,6 +20,7 @@ import dev.carpool.protocol.ResultPage;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -50,6 +52,9 @@ final class LeaderTerm implements AutoCloseable {
     private final Consumer<ResultPage> firstPageListener;
     private long lastStartedQueryId;
     private volatile boolean isClosed;
+
+    /** Null until an outage needs it. */
+    private @Nullable Map<QueryTable.UserRequest, Long> answerVersions;
 
     LeaderTerm(
             long term,
@@ -217,6 +222,7 @@ final class LeaderTerm implements AutoCloseable {
                 usesDateKeys && !submission.isPast() && submission.explainMode() == QueryScheduler.ExplainMode.NONE
                         ? () -> compiler.compileWithoutPeriods(submission)
                         : null,
+                () -> findAnswerVersion(query),
                 hidesPlan ? QueryScheduler.ExplainMode.NONE : submission.explainMode(),
                 Math.max(submission.minVersion(), needsSnapshot ? relationVersion : 0),
                 submission.pinnedVersion(),
@@ -282,6 +288,14 @@ final class LeaderTerm implements AutoCloseable {
                         command.outcome(), duration, query.submission().isPast());
             }
         });
+    }
+
+    /** The scheduler knows the answers of its own term, so one index serves the whole term. */
+    private synchronized long findAnswerVersion(QueryRecord.Active query) {
+        if (answerVersions == null) {
+            answerVersions = log.getTable().indexAnswerVersions();
+        }
+        return answerVersions.getOrDefault(new QueryTable.UserRequest(query.getUserName(), query.requestDigest()), 0L);
     }
 
     private boolean isRunning(QueryLog.Watch watch) {

@@ -2,6 +2,7 @@ package dev.carpool.coordinator.schedule;
 
 import dev.carpool.protocol.Failure;
 import java.util.LinkedHashMap;
+import java.util.Objects;
 import java.util.SequencedMap;
 
 /**
@@ -28,11 +29,15 @@ final class KeyedVersions {
 
     /** Returns the failure of a restricted stage at {@code version}, with that of the query's last answer if the hub has named none. */
     Failure addReadableVersion(PendingQuery query, long version, Failure failure) {
-        if (query.stages.getKeyVersion() == 0 || failure.unavailableSites().isEmpty()) {
+        if (query.stages.getKeyVersion() == 0
+                || failure.unavailableSites().isEmpty()
+                || failure.readableVersion() != 0) {
             return failure;
         }
-        long answeredVersion = versionsByHash.getOrDefault(computeHash(query), 0L);
-        return failure.readableVersion() == 0 && answeredVersion < version
+        // Only the query log has the answers of earlier leaders.
+        long answeredVersion = Objects.requireNonNullElseGet(
+                versionsByHash.get(computeHash(query)), query.request.loggedAnswerVersion()::getAsLong);
+        return answeredVersion < version
                 ? Failure.ofUnavailableSites(failure.unavailableSites(), answeredVersion)
                 : failure;
     }

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -128,6 +129,7 @@ public interface QueryScheduler extends AutoCloseable {
      *
      * @param alternative compiles another form of the query, whose aggregates the hubs may hold for an offline site; null
      *     if there is none
+     * @param loggedAnswerVersion returns the version of the query's last answer in the query log, or 0
      * @param pinnedVersion the exact snapshot version to read, or 0 for the newest
      * @param isPast whether the user has named pinnedVersion, which may then be of any age
      * @param timeout the time left until the query fails
@@ -138,6 +140,7 @@ public interface QueryScheduler extends AutoCloseable {
             String userName,
             CompiledQuery compiled,
             @Nullable Supplier<CompletableFuture<CompiledQuery>> alternative,
+            LongSupplier loggedAnswerVersion,
             ExplainMode explainMode,
             long minVersion,
             long pinnedVersion,
@@ -163,6 +166,7 @@ public interface QueryScheduler extends AutoCloseable {
                     userName,
                     compiled,
                     null,
+                    () -> 0,
                     explainMode,
                     minVersion,
                     pinnedVersion,

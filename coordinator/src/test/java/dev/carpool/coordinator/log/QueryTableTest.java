@@ -136,6 +136,23 @@ class QueryTableTest {
     }
 
     @Test
+    void indexesTheLatestAnswerOverAllSitesOfEachUsersRequest() {
+        ResultHandle result = new ResultHandle("r1", List.of("hub-1"), 1, 1, 9);
+        for (long version : List.of(60, 50)) {
+            long queryId = table.apply(createSubmit("ann", "key" + version), 1)
+                    .orElseThrow()
+                    .queryId();
+            QueryOutcome answer = new QueryOutcome(version, 0, IntRanges.EMPTY, IntRanges.EMPTY, result, 0);
+            table.apply(new Command.Finish(queryId, 1, 0, new Outcome.Succeeded(5, List.of(), answer)), 1);
+        }
+        QueryRecord partial = table.apply(createSubmit("ann", "partial"), 1).orElseThrow();
+        table.apply(new Command.Finish(partial.queryId(), 1, 0, SUCCESS), 1);
+
+        assertThat(table.indexAnswerVersions())
+                .containsExactly(Map.entry(new QueryTable.UserRequest("ann", partial.requestDigest()), 60L));
+    }
+
+    @Test
     void firstOutcomeWins() {
         table.apply(createSubmit("ann", "key"), 1);
         table.apply(new Command.Finish(1, 1, 0, SUCCESS), 1);

@@ -126,9 +126,17 @@ class KeyQueryTest {
     }
 
     @Test
-    @ExpectedToFail(value = "key_query_fails_during_outage", withExceptions = AssertionError.class)
     void answersDuringAnOutageUnderANewLeader() {
         checkAnswerDuringOutage(TestingSimulation::replaceLeader);
+    }
+
+    @Test
+    @ExpectedToFail(value = "key_query_fails_during_outage", withExceptions = AssertionError.class)
+    void answersDuringAnOutageUnderANewLeaderAfterItsLastOutcomeHasExpired() {
+        checkAnswerDuringOutage(simulation -> {
+            simulation.replaceLeader();
+            simulation.runFor(Duration.ofHours(1));
+        });
     }
 
     private static void checkAnswerDuringOutage(Consumer<TestingSimulation> onOutage) {

@@ -182,6 +182,7 @@ final class TestingSimulation {
                 userName,
                 compiled,
                 alternative == null ? null : () -> CompletableFuture.completedFuture(alternative),
+                () -> findLoggedVersion(compiled),
                 mode,
                 minVersion,
                 pinnedVersion,
@@ -266,6 +267,19 @@ final class TestingSimulation {
 
     TestingHubs.Answer getAnswer(Submission submission) {
         return hubs.answers.get(submission.outcome.resultNow().result().resultId());
+    }
+
+    /** The query log retains an outcome for an hour. */
+    private long findLoggedVersion(CompiledQuery compiled) {
+        return submissions.stream()
+                .filter(submission -> submission.completion != null
+                        && submission.query.compiled().equals(compiled)
+                        && loop.getNanos() - submission.completedAtNanos
+                                < Duration.ofHours(1).toNanos())
+                .map(submission -> submission.completion.answer())
+                .filter(answer -> answer.excludedSites().isEmpty())
+                .mapToLong(QueryOutcome::snapshotVersion)
+                .reduce(0, Math::max);
     }
 
     private void startLeader() {
