@@ -6,6 +6,12 @@
 
 **Cause:** Hubs report the costs of shared work with each heartbeat. Only the leader's memory has their sum, and the plan that divides them among queries.
 
-**Open:** No fix was built. The hubs would have to know that plan, and keep each query's sum until its outcome is logged. Logging the sums instead would add an entry for each heartbeat, and still lose the last one. Reporting NULL would also drop the part that is known.
+**Fix:** A run that a new leader inherits is charged by its profile. Its handover now also has what its queries had cost before it, in key queries, day queries and failed attempts.
 
-**Test:** `UserCostsTest.inheritedRunKeepsItsCosts` is expected to fail.
+**Open:** A query that is planned again, because its last stage was not yet running or its hub failed too, loses its earlier cost. An inherited run loses what its profile omits, such as steps on other hubs.
+
+**What failed on the way:** Three complete designs were rejected on paper. The hubs would have to know the plan, and keep each query's sum until its outcome is logged. Logging the sums instead would add an entry for each heartbeat, and still lose the last one. Reporting NULL would also drop the part that is known.
+
+**Cost:** Three numbers in the task of each query that has had an earlier stage.
+
+**Test:** `KeyQueryTest.inheritedRunKeepsTheCostOfItsKeyQuery` fails without the fix. It was not run on real processes. `UserCostsTest.inheritedRunKeepsItsCosts` is expected to fail.

@@ -38,13 +38,15 @@ public record RunQuery(
      *
      * @param membershipVersion identifies the query log, the catalog and the sites for which the result holds
      * @param ageNanos the snapshot's age at the window's dispatch, from the filters and the key queries
+     * @param earlierCostsByQueryId what the queries have cost before this run, unless that is nothing
      */
     public record Handover(
             long membershipVersion,
             List<Long> queryIds,
             long ageNanos,
             IntRanges laggingSites,
-            IntRanges excludedSites) {}
+            IntRanges excludedSites,
+            Map<Long, Cost> earlierCostsByQueryId) {}
 
     /**
      * The form of the residual to run instead, if the inputs of its steps have at least {@code minAggregateRowCount}

@@ -14,10 +14,13 @@ import dev.carpool.planner.QueryDemand;
 import dev.carpool.protocol.Confirmation;
 import dev.carpool.protocol.RunQuery;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -162,7 +165,22 @@ final class Attempt {
                                 .max()
                                 .orElseThrow(),
                         answered.stream().map(this::getLaggingSites).reduce(IntRanges.EMPTY, IntRanges::union),
-                        key.excludedSites());
+                        key.excludedSites(),
+                        indexEarlierCosts(answered));
+    }
+
+    /** The run's profile will cover what the hubs have reported for this attempt. */
+    private Map<Long, Cost> indexEarlierCosts(List<PendingQuery> queries) {
+        Map<Long, Cost> costs = new HashMap<>();
+        for (PendingQuery query : queries) {
+            Cost cost = Objects.requireNonNull(query.request.meter().cost().get())
+                    .subtract(lateMembers.contains(query) ? Cost.ZERO : reportedCost)
+                    .max(Cost.ZERO);
+            if (!cost.equals(Cost.ZERO)) {
+                costs.put(query.request.queryId(), cost);
+            }
+        }
+        return costs;
     }
 
     /** Returns the age of a query's answer from this attempt, which also depends on its key queries. */

@@ -3,6 +3,7 @@ package dev.carpool.coordinator.schedule;
 import dev.carpool.coordinator.cluster.ClusterState;
 import dev.carpool.coordinator.loop.EventLoop;
 import dev.carpool.coordinator.schedule.QueryScheduler.ExplainMode;
+import dev.carpool.core.fairness.Cost;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -126,6 +127,9 @@ final class WindowBuilder {
 
     private void awaitEarlierRun(PendingQuery query, ExecutionRecovery.HubRun found) {
         query.excludedSites = found.run().handover().excludedSites();
+        Cost earlierCost =
+                found.run().handover().earlierCostsByQueryId().getOrDefault(query.request.queryId(), Cost.ZERO);
+        query.request.meter().cost().accumulateAndGet(earlierCost, Cost::max);
         query.stages.skipDayQueries(found.run().version());
         Attempt attempt =
                 attempts.add(createKey(query, found.run().version()), query.request.queryId(), tracker.getMembership());

@@ -8,6 +8,7 @@ import dev.carpool.coordinator.schedule.TestingSimulation.Submission;
 import dev.carpool.core.IntRanges;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.expression.Expression.Column;
+import dev.carpool.core.fairness.Cost;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.Reduction;
 import java.time.Duration;
@@ -157,6 +158,29 @@ class KeyQueryTest {
         assertThat(repeated.outcome).isCompleted();
         assertThat(repeated.outcome.resultNow().snapshotVersion())
                 .isEqualTo(first.outcome.resultNow().snapshotVersion());
+    }
+
+    @Test
+    void inheritedRunKeepsTheCostOfItsKeyQuery() {
+        TestingSimulation simulation = createSimulation("full");
+        simulation.hubs.transferTime = Duration.ofSeconds(4);
+        simulation.hubs.fragmentCostPerHeartbeat = new Cost(1000, 0, 0);
+        Submission submission = simulation.submit(createQuery("SELECT 1", "SELECT keys"), ExplainMode.NONE, 0);
+        simulation.runFor(Duration.ofSeconds(3));
+        long keyQueryMicros = submission.query.meter().getUsage().cost().hubCpuMicros();
+        simulation.runFor(Duration.ofSeconds(3));
+
+        WindowScheduler deposed = simulation.scheduler;
+        simulation.replaceLeader();
+        deposed.close();
+        // A new leader has a new meter.
+        submission.query.meter().cost().set(Cost.ZERO);
+        simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(submission.outcome).isCompleted();
+        assertThat(keyQueryMicros).isPositive();
+        assertThat(submission.query.meter().getUsage().cost().hubCpuMicros())
+                .isBetween(keyQueryMicros, 2 * keyQueryMicros);
     }
 
     @Test

@@ -721,7 +721,8 @@ class HubExecutorTest {
                 List.of("hub-3", "hub-2"),
                 limit,
                 partitioning,
-                new RunQuery.Handover(1, List.of(42L), TimeUnit.MINUTES.toNanos(10), IntRanges.EMPTY, IntRanges.EMPTY));
+                new RunQuery.Handover(
+                        1, List.of(42L), TimeUnit.MINUTES.toNanos(10), IntRanges.EMPTY, IntRanges.EMPTY, Map.of()));
     }
 
     private CompletableFuture<RunQuery.Reply> startQuery(long windowId, String sql, RunQuery.AgeLimit limit) {
