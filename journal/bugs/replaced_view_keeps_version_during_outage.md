@@ -11,6 +11,6 @@ A repeatable-read transaction that an outage held at an earlier version did the 
 
 **What failed on the way:** Two designs that keep the answer were rejected on paper. The old definition would hide an acknowledged change, and could show rows that the new one withholds. No later version can label the answer, since the offline site may commit below it.
 
-**Cost:** If a view's definition changes while a site is offline, its queries on that site wait for it, or need `exclude`. A new view, and one that is created again unchanged, are still answered.
+**Cost:** If a view's definition changes while a site is offline, its queries on that site wait for it, or need `exclude`. A new view, and one that a single transaction creates again unchanged, are still answered.
 
 **Test:** `SavedTableSnapshotTest.replacedViewGivesNoOtherRowsAtTheVersionOfAnOutage` and `transactionFailsForARedefinitionOnlyAtAnOlderVersion` fail without the fix. The reproduction passes.

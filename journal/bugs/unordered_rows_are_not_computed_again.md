@@ -14,6 +14,6 @@ Another run's pages are right if no coordinator has served a page. To know that 
 
 **Cost:** A million groups take 0.66 CPU-s instead of 0.43 to 0.46 in DuckDB. The interpreter runs the same 407 of the 1,074 residuals in the compiler's tests. On a busy machine, a query for 80,000 unordered rows took a median of 0.58 s instead of 0.37 s.
 
-**Open:** Unordered rows beyond 8 MiB, and those of `UNION ALL`, `WITH` or a join with `VALUES` or a function, whose order users may expect. Rows that tie in their first 32 columns. A `LIMIT` among ties and a sum of floats can give other rows, so no order would help those.
+**Open:** Unordered rows beyond 8 MiB, and those of `UNION ALL`, `WITH`, a window or a join with `VALUES` or a function, whose order users may expect. Rows that tie in their first 32 columns. A `LIMIT` among ties and a sum of floats can give other rows, so no order would help those.
 
 **Test:** `DecompositionTest.outputColumnsOrderTheRowsThatTheQueryDoesNot` and `hubSortsOnlyRowsThatFollowASiteTable`, `HubExecutorTest.sortsAnUnorderedResult`, and `EncodedResultTest`. On real processes, two of five unordered results could not be read after the loss of both hubs, and all five with the sorter. `EncodedResultTest.largeUnorderedResultGetsTheSamePagesInAnyOrder` is expected to fail.

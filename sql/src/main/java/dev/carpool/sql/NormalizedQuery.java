@@ -101,7 +101,7 @@ record NormalizedQuery(
         };
     }
 
-    /** Returns whether the rows follow those of a site table. Users expect the order of UNION ALL, VALUES and functions. */
+    /** Returns whether the rows follow those of a site table. Users expect the order of UNION ALL, windows, VALUES and functions. */
     private static boolean isUnordered(Relation relation, Catalog catalog) {
         return switch (relation) {
             case Relation.Scan scan ->
@@ -110,7 +110,6 @@ record NormalizedQuery(
                         .isPresent();
             case Relation.Project project -> isUnordered(project.input(), catalog);
             case Relation.Filter filter -> isUnordered(filter.input(), catalog);
-            case Relation.Window window -> isUnordered(window.input(), catalog);
             case Relation.Apply apply -> isUnordered(apply.input(), catalog);
             case Relation.Sort sort -> sort.keys().isEmpty() && isUnordered(sort.input(), catalog);
             case Relation.Join join ->

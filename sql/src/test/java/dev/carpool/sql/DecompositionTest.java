@@ -145,6 +145,7 @@ class DecompositionTest {
                 "SELECT * FROM sites LEFT JOIN (SELECT site_id, count(*) FROM sales GROUP BY 1) s USING (site_id) | true",
                 "SELECT site_id FROM (SELECT * FROM sales ORDER BY product_id DESC LIMIT 5) s | false",
                 "SELECT site_id FROM sales UNION ALL SELECT 0 | false",
+                "SELECT site_id, rank() OVER (ORDER BY product_id DESC) FROM sales | false",
                 "SELECT n, site_id FROM generate_series(9, 1, -1) n JOIN sales ON n = product_id | false",
                 "SELECT region, (SELECT count(*) FROM sales) FROM sites | false"
             })
