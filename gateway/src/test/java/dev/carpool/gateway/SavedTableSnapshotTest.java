@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A statement reads the saved relations at one version, and a commit validates what its transaction has relied on. */
 class SavedTableSnapshotTest {
@@ -62,6 +63,7 @@ class SavedTableSnapshotTest {
     @AfterEach
     void closeConnections() throws SQLException {
         cluster.scheduler.fallbackVersion = 0;
+        cluster.scheduler.minReadableVersion = 0;
         first.close();
         second.close();
     }
@@ -199,6 +201,19 @@ class SavedTableSnapshotTest {
         executeDuringNextQuery(SWAP_SQL);
         assertThat(queryRows(first, COUNT_SQL)).containsExactly("3|0");
         assertThat(queryRows(first, COUNT_SQL)).containsExactly("2|1");
+    }
+
+    @Test
+    @ExpectedToFail("recovery_fails_waiting_saved_table_query")
+    void querySurvivesASwapAndASitesRecoveryWhileItWaits() throws SQLException {
+        cluster.scheduler.executionHooks.add(() -> {
+            execute(second, SWAP_SQL);
+            cluster.scheduler.minReadableVersion = (System.currentTimeMillis() + 1) * 1000;
+            return null;
+        });
+
+        assertThat(queryRows(first, "SELECT count(*) FROM inbox JOIN items USING (id)"))
+                .containsExactly("2");
     }
 
     @Test

@@ -66,6 +66,9 @@ final class TestingScheduler implements ResultReader, AutoCloseable {
     /** The version at which an offline site holds the queries that accept it, or 0. */
     volatile long fallbackVersion;
 
+    /** The first version after a site's recovery, or 0. */
+    volatile long minReadableVersion;
+
     volatile Duration clockLead = Duration.ZERO;
 
     volatile boolean isHolding;
@@ -201,6 +204,9 @@ final class TestingScheduler implements ResultReader, AutoCloseable {
 
     private QueryScheduler.QueryOutcome executeQuery(QueryScheduler.ScheduledQuery query) {
         runExecutionHook();
+        if (query.pinnedVersion() != 0 && query.pinnedVersion() < minReadableVersion) {
+            throw new CarpoolException(ErrorCode.SNAPSHOT_TOO_OLD, "minReadableVersion=" + minReadableVersion);
+        }
         long snapshotVersion = query.pinnedVersion() != 0
                 ? query.pinnedVersion()
                 : fallbackVersion != 0 && fallbackVersion >= query.minVersion()
