@@ -11,6 +11,8 @@ import dev.carpool.storage.Database;
 import dev.carpool.storage.schema.SchemaParser;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,6 +42,22 @@ final class WindowTextLimitTest {
             """)
     void smallFramesAndSmallPartitionsAreComputed(String call, long expectedLength) {
         assertThat(computeMaxLength(call)).isEqualTo(expectedLength);
+    }
+
+    /** Each frame has 400 KB, and the 300 rows would take 120 MB for each call. */
+    @ParameterizedTest
+    @CsvSource({"32, PARTITION BY n % 3, true", "8, PARTITION BY n % 3, false", "32, '', false"})
+    void framesOfAllCallsCountTogether(int callCount, String window, boolean isRefused) {
+        String calls = IntStream.range(0, callCount)
+                .mapToObj(index -> "length(string_agg(left(v, %d), '%02d') OVER (%s))"
+                        .formatted(window.isEmpty() ? 1300 : 4000, index, window))
+                .collect(Collectors.joining(" + "));
+
+        if (isRefused) {
+            assertThatThrownBy(() -> computeMaxLength(calls)).hasMessageContaining("window aggregate");
+        } else {
+            assertThat(computeMaxLength(calls)).isGreaterThanOrEqualTo(7);
+        }
     }
 
     private static long computeMaxLength(String call) {

@@ -13,6 +13,7 @@ import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.fairness.ResultLimit;
 import dev.carpool.core.query.CompiledQuery;
 import dev.carpool.core.query.PartitionedResidual;
+import dev.carpool.core.query.WindowTextLimit;
 import dev.carpool.engine.memory.MemoryPool;
 import dev.carpool.hub.link.ReferenceStore.ReferenceSnapshot;
 import dev.carpool.hub.result.EncodedResult;
@@ -268,24 +269,26 @@ public final class ResidualRunner {
             long maxSerialAggregateRows = request.referenceTables().isEmpty() && isIdle.getAsBoolean()
                     ? MAX_SERIAL_AGGREGATE_ROWS_WHEN_IDLE
                     : MAX_SERIAL_AGGREGATE_ROWS;
-            boolean isSmall = chunks.stream().mapToLong(ChunkCodec::getRowCount).sum() + tableScans.getRowCount()
-                    <= maxSerialAggregateRows;
+            boolean isSerial =
+                    chunks.stream().mapToLong(ChunkCodec::getRowCount).sum() + tableScans.getRowCount()
+                                    <= maxSerialAggregateRows
+                            || WindowTextLimit.isCheckedIn(request.sql());
             for (String table : request.referenceTables()) {
                 String relationSql = Objects.requireNonNull(references).getRelationSql(table);
-                if (!isSmall) {
+                if (!isSerial) {
                     scans.add(copyReferenceTable(table, relationSql));
                     relationSql = scans.getLast().getRelationSql();
                 }
                 relations.put(table, relationSql);
             }
             String sql = toWithClause(relations) + bodySql;
-            Database database = isSmall ? serial : parallel;
+            Database database = isSerial ? serial : parallel;
             // DuckDB streams an ordered result from one thread. Fragments have no order to preserve.
             boolean isUnordered =
                     chunks.stream().mapToLong(ChunkCodec::getRowCount).sum() > MAX_SERIAL_AGGREGATE_ROWS
                             && !sql.toUpperCase(Locale.ROOT).contains("ORDER BY");
             CancellationScope.callDatabase(database, connection -> {
-                if (!isSmall) {
+                if (!isSerial) {
                     Database.execute(connection, "SET SESSION preserve_insertion_order = " + !isUnordered);
                 }
                 try (ConnectionInterrupter interrupter = new ConnectionInterrupter(connection)) {

@@ -5,6 +5,7 @@ import dev.carpool.core.expression.Expression;
 import dev.carpool.core.expression.Expression.Call;
 import dev.carpool.core.expression.Expression.Column;
 import dev.carpool.core.expression.Expression.Literal;
+import dev.carpool.core.query.WindowTextLimit;
 import dev.carpool.sql.function.AggregateExpander;
 import dev.carpool.sql.function.AggregateFunctions;
 import dev.carpool.sql.function.Comparisons;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the calls of one Window operator, without duplicates. */
@@ -28,9 +30,15 @@ final class WindowCalls {
     /** The argument is the bytes of a row's frame. */
     private static final String LARGE_FRAME_TEMPLATE = "(CASE WHEN {0} > 1048576 THEN 1 END)";
 
-    /** The arguments are a value, the bytes of its row's frame, the rows of its partition, and all rows with a large frame. */
+    /** The arguments are a value, the bytes of its row's frame, the rows of its partition, all rows with a large frame, and the limit of their bytes. */
     private static final String TEXT_LIMIT_TEMPLATE =
-            "(CASE WHEN {1} > 1048576 AND {1} > 268435456 / greatest({2}, {3}) THEN error('54000: a window aggregate collects over 1 MiB for each of many rows; add PARTITION BY, or use GROUP BY and a join') ELSE {0} END)";
+            "(CASE WHEN {1} > 1048576 AND {1} > {4} / greatest({2}, {3}) THEN " + WindowTextLimit.ERROR_SQL
+                    + " ELSE {0} END)";
+
+    private static final long MAX_CALL_BYTES = 256L << 20;
+
+    /** For all calls together. It is what one call's frames can take in a vector. */
+    private static final long MAX_OPERATOR_BYTES = 2L << 30;
 
     /** A frame clause, with the values of the offsets that its bounds have. */
     record Frame(WindowSpecification.Frame syntax, List<Expression> offsets) {}
@@ -41,8 +49,13 @@ final class WindowCalls {
             List<SortKey> orderBy,
             @Nullable Frame frame) {}
 
+    private static final Over ALL_ROWS = new Over(List.of(), List.of(), null);
+
     private final BindContext context;
     private final List<WindowCall> calls = new ArrayList<>();
+
+    /** The frame sizes of the concatenating calls whose texts are copied for each row. */
+    private final List<Expression> copiedFrameBytes = new ArrayList<>();
 
     private @Nullable WindowCalls inputCalls;
 
@@ -100,8 +113,7 @@ final class WindowCalls {
                 List.of(value, separator),
                 SqlType.BIGINT,
                 false);
-        WindowCalls counts = getInputCalls();
-        WindowCalls sizes = counts.getInputCalls();
+        WindowCalls sizes = getInputCalls().getInputCalls();
         Expression frameBytes = sizes.createSink(over)
                 .add(new AggregateCall(
                         context.createColumn(SqlType.BIGINT),
@@ -112,23 +124,52 @@ final class WindowCalls {
                         List.of()));
         Expression rowCount =
                 sizes.add("count", List.of(), new Over(over.partitionBy(), List.of(), null), SqlType.BIGINT);
-        // A vector can span many partitions.
-        Expression largeFrameCount = counts.add(
-                "count",
-                List.of(new Call("$large_frame", LARGE_FRAME_TEMPLATE, List.of(frameBytes), SqlType.INTEGER, false)),
-                new Over(List.of(), List.of(), null),
-                SqlType.BIGINT);
+        Expression limited = addTextLimit(value, frameBytes, rowCount, MAX_CALL_BYTES);
+        // The rows of a vector share the one frame of OVER ().
+        if (!over.equals(ALL_ROWS)) {
+            if (!copiedFrameBytes.contains(frameBytes)) {
+                copiedFrameBytes.add(frameBytes);
+            }
+            int callCount = copiedFrameBytes.indexOf(frameBytes) + 1;
+            // A sum at each of many calls would make the statement quadratic.
+            if (callCount > 1 && (callCount < 8 || Integer.bitCount(callCount) == 1)) {
+                Expression totalBytes = new Call(
+                        "$total_text_bytes",
+                        IntStream.range(0, callCount)
+                                .mapToObj("coalesce({%d}, 0)"::formatted)
+                                .collect(Collectors.joining(", ", "CAST(list_sum([", "]) AS BIGINT)")),
+                        List.copyOf(copiedFrameBytes.subList(0, callCount)),
+                        SqlType.BIGINT,
+                        false);
+                limited = addTextLimit(limited, totalBytes, rowCount, MAX_OPERATOR_BYTES);
+            }
+        }
         List<Expression> arguments = new ArrayList<>(call.arguments());
-        arguments.set(
-                0,
-                new Call(
-                        "$limit_text_bytes",
-                        TEXT_LIMIT_TEMPLATE,
-                        List.of(value, frameBytes, rowCount, largeFrameCount),
-                        value.type(),
-                        true));
+        arguments.set(0, limited);
         return new AggregateCall(
                 call.output(), call.name(), arguments, call.isDistinct(), call.filter(), call.orderBy());
+    }
+
+    private Expression addTextLimit(Expression value, Expression frameBytes, Expression rowCount, long maxBytes) {
+        // A vector can span many partitions.
+        Expression largeFrameCount = getInputCalls()
+                .add(
+                        "count",
+                        List.of(new Call(
+                                "$large_frame", LARGE_FRAME_TEMPLATE, List.of(frameBytes), SqlType.INTEGER, false)),
+                        ALL_ROWS,
+                        SqlType.BIGINT);
+        return new Call(
+                "$limit_text_bytes",
+                TEXT_LIMIT_TEMPLATE,
+                List.of(
+                        value,
+                        frameBytes,
+                        rowCount,
+                        largeFrameCount,
+                        new Literal(Long.toString(maxBytes), SqlType.BIGINT)),
+                value.type(),
+                true);
     }
 
     /** The renderer receives a function that gives each operand a placeholder. */
