@@ -6,9 +6,10 @@
 
 **Cause:** A version is never lowered. At its start, the site cannot tell that clock from a correct one with a disk image of that age.
 
-**Fix:** Partial. The site stores its [estimate of the cluster's time](../clock-jumps.md) as an offset from the monotonic clock, so a restart without a reboot keeps it. That costs one small file without an fsync. A site whose estimate was behind now keeps that too until it reaches a hub.
-
-**What remains:** A reboot with such a clock, for which nothing was built. Once its own clock and a hub's agree that its unclosed commits are far ahead, the site could number them again in a new incarnation.
+**Fix:** Open. Once its own clock and a hub's agree that its unclosed commits are far ahead, the site could number them again in a new incarnation.
 The rows, the idempotency keys, the marker and each writer's `previous_commit_version` have the old numbers, and the site's past versions would end.
 
-**Test:** `StartClockTest.servesACommitFromAStartWithAFastClockOnceTheClockIsCorrected` failed before. `servesACommitFromABootWithAFastClockOnceTheClockIsCorrected` is expected to fail.
+**What failed on the way:** The site kept its estimate of the cluster's time across restarts within one boot, which passed the test. A tester then found a wrong answer: a site that had booted with a slow clock kept that after the correction and a restart, and backdated its commits.
+Keeping only a time that a hub has confirmed would do the same after a machine's suspension, which the monotonic clock omits, and helps no site that boots with a fast clock. So the change was undone.
+
+**Test:** `StartClockTest.servesACommitFromAStartWithAFastClockOnceTheClockIsCorrected` is expected to fail.

@@ -197,10 +197,8 @@ class ReferenceStoreTest {
     }
 
     @Test
-    void theFirstCopyClosesNoVersionFarAheadOfTheHub() throws IOException {
+    void theFirstCopyClosesNoVersionFarAheadOfTheHub() {
         cluster.stopSite(0);
-        // Only a reboot, which invalidates this file, lets a site commit under a fast clock.
-        Files.delete(cluster.getSiteDirectory(0).resolve("cluster-time.json"));
         cluster.startSite(0, options -> options.withClock(Clock.offset(Clock.systemUTC(), Duration.ofDays(3))));
         cluster.commit(0, List.of(upsert("suppliers", 1, "NL")));
         waitUntil(() -> cluster.getGateway(0).getFutureCommitVersions().containsKey(0));

@@ -2,7 +2,6 @@ package dev.carpool.storage.version;
 
 import dev.carpool.core.CarpoolException;
 import dev.carpool.core.ErrorCode;
-import dev.carpool.core.MonotonicClock;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
@@ -19,8 +18,7 @@ final class HybridClock {
     private final LongSupplier nanoClock;
     private final long maxSkewMicros;
     private final long maxLeadMicros;
-    private final ClusterTimeFile offsetFile;
-    /** The cluster's time less the monotonic clock. It starts from the wall clock at each boot, and then follows hubs and closed versions. */
+    /** The cluster's time less the monotonic clock. It starts from the wall clock, and then follows hubs and closed versions. */
     private long clusterOffsetMicros;
 
     private long lastVersion;
@@ -30,11 +28,7 @@ final class HybridClock {
         nanoClock = options.nanoClock();
         maxSkewMicros = TimeUnit.MICROSECONDS.convert(options.maxClockSkew());
         maxLeadMicros = TimeUnit.MICROSECONDS.convert(options.maxClockLead());
-        offsetFile = new ClusterTimeFile(
-                options.logDirectory().resolveSibling("cluster-time.json"), MonotonicClock.readBootId());
-        offsetFile
-                .findOffsetMicros()
-                .ifPresentOrElse(micros -> clusterOffsetMicros = micros, () -> setClusterTime(getWallVersion()));
+        setClusterTime(getWallVersion());
     }
 
     long getWallVersion() {
@@ -54,7 +48,6 @@ final class HybridClock {
 
     void setClusterTime(long epochMicros) {
         clusterOffsetMicros = epochMicros - TimeUnit.NANOSECONDS.toMicros(nanoClock.getAsLong());
-        offsetFile.saveOffset(clusterOffsetMicros);
     }
 
     /** Like {@link #advanceTo}, for a version that the cluster has chosen, and that its time has therefore reached. */

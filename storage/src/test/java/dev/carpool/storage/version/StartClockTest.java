@@ -3,7 +3,6 @@ package dev.carpool.storage.version;
 import static dev.carpool.storage.version.TestingStore.upsertSale;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.carpool.core.MonotonicClock;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -12,23 +11,10 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StartClockTest {
     @Test
-    void servesACommitFromAStartWithAFastClockOnceTheClockIsCorrected(@TempDir Path directory) {
-        verifyCommitIsServed(directory, false);
-    }
-
-    @Test
     @ExpectedToFail(value = "fast_clock_at_start_stalls_site", withExceptions = AssertionError.class)
-    void servesACommitFromABootWithAFastClockOnceTheClockIsCorrected(@TempDir Path directory) {
-        verifyCommitIsServed(directory, true);
-    }
-
-    private static void verifyCommitIsServed(Path directory, boolean isReboot) {
+    void servesACommitFromAStartWithAFastClockOnceTheClockIsCorrected(@TempDir Path directory) {
         try (TestingStore site = new TestingStore(directory, TableLoader.EMPTY)) {
             site.stepWallClock(Duration.ofDays(1));
-            if (isReboot) {
-                new ClusterTimeFile(site.dataDirectory.resolve("cluster-time.json"), ~MonotonicClock.readBootId())
-                        .saveOffset(0);
-            }
             site.restart();
             site.commit(upsertSale(1, 1, "2029-12-31", "1.00"));
             site.stepWallClock(Duration.ofDays(-1));
