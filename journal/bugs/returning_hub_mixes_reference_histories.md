@@ -13,6 +13,7 @@
 **Cost:** After a restore of the cluster, the restored sites transfer their retained data again, even to restored hubs.
 
 **The remainder:** A returning hub that reached neither an offline site nor a peer with its data still answered from the lost history, marked stale. The membership now records the version at which each site's restore was confirmed, and while such a site is offline, no query falls back to an earlier one.
+At first that version was also the lower bound of every fresh snapshot, so a fast clock at the confirmation stalled all queries, as a tester found. It now bounds only a fallback, and is ignored while it is in the future (`OfflineVersionsTest.fastClockAtTheConfirmationOfARestoreAffectsNoAnswer`).
 One bound for all sites was rejected, since it would end the answers for an intact offline site after a restore of the coordinators alone. A query now waits if a restored site is offline beside one that has been so since before the restore. A later loss of every query log forgets these versions.
 
 **Test:** `StoreRestoreTest.eachConfirmationOfABackupStartsAnIncarnationThatStillDetectsLostCommits`, and `OfflineVersionsTest.readsARestoredSiteOfflineOnlyAtAVersionAfterItsRestore`, which fails without the bound.

@@ -586,7 +586,7 @@ public final class QueryTable {
             if (membership != null && !confirmation.siteRestores().isEmpty()) {
                 membership = membership.addRestoredSites(
                         IntRanges.from(confirmation.siteRestores().stream().mapToInt(SiteRestore::siteId)),
-                        takeChangeVersion() - 1);
+                        takeChangeVersion());
             }
             restoreState = restoreState.startEpoch(confirmation, term);
             redefinitions =

@@ -114,6 +114,9 @@ final class QueryTracker {
 
     /** Restarts only the attempts whose sites the change affects. */
     void updateMembership(Membership newMembership) {
+        if (!newMembership.restores().equals(membership.restores())) {
+            versions.expireVersions();
+        }
         membership = newMembership;
         attempts.applyMembership(membership).forEach(this::restartAttempt);
     }
@@ -346,8 +349,10 @@ final class QueryTracker {
         if (failure.unavailableSites().isEmpty() || failure.readableVersion() == 0) {
             return failure;
         }
+        // A version in the future comes from a fast clock at the confirmation, and would rule out every present one.
         long restoreVersion = membership.getRestoreVersion(
-                failure.unavailableSites().union(cluster.getOutages().getUnavailableSites()));
+                failure.unavailableSites().union(cluster.getOutages().getUnavailableSites()),
+                cluster.getClock().getVersionMicros());
         return failure.readableVersion() < restoreVersion
                 ? Failure.ofUnavailableSites(failure.unavailableSites(), 0)
                 : failure;

@@ -63,10 +63,10 @@ class OfflineVersionsTest {
         runQuery("SELECT 1", 0);
         simulation.hubs.setSiteOffline(siteId, true);
         simulation.runFor(Duration.ofSeconds(90));
-        simulation.confirmRestores(IntRanges.of(5));
+        simulation.confirmRestores(IntRanges.of(5), Duration.ZERO);
         assertThat(runQuery("SELECT 2", 0).outcome.resultNow().laggingSites()).isEqualTo(IntRanges.of(siteId));
 
-        simulation.confirmRestores(IntRanges.of(siteId));
+        simulation.confirmRestores(IntRanges.of(siteId), Duration.ZERO);
         Submission query = runQuery("SELECT 3", 0);
         simulation.runFor(Duration.ofSeconds(30));
         assertThat(query.outcome).isNotDone();
@@ -77,6 +77,18 @@ class OfflineVersionsTest {
         simulation.hubs.setSiteOffline(siteId, true);
         simulation.runFor(Duration.ofSeconds(90));
         assertThat(runQuery("SELECT 4", 0).outcome.resultNow().laggingSites()).isEqualTo(IntRanges.of(siteId));
+    }
+
+    @Test
+    void fastClockAtTheConfirmationOfARestoreAffectsNoAnswer() {
+        simulation.confirmRestores(IntRanges.of(4), Duration.ofHours(2));
+        long version = getSnapshotVersion(runQuery("SELECT 1", 0));
+        assertThat(version).isLessThanOrEqualTo(simulation.loop.getEpochMicros());
+
+        simulation.hubs.setSiteOffline(4, true);
+        simulation.runFor(Duration.ofSeconds(90));
+
+        assertThat(getSnapshotVersion(runQuery("SELECT 2", 0))).isEqualTo(version);
     }
 
     @Test

@@ -226,7 +226,7 @@ final class TestingSimulation {
     }
 
     /** Commits the confirmation of some sites' restores. The hubs keep what they hold, as those do that have missed it. */
-    void confirmRestores(IntRanges siteIds) {
+    void confirmRestores(IntRanges siteIds, Duration clockLead) {
         membership = membership
                 .change(
                         membership.version() + 1,
@@ -234,7 +234,7 @@ final class TestingSimulation {
                         List.of(),
                         membership.getSites(),
                         answeredVersion)
-                .addRestoredSites(siteIds, loop.getEpochMicros());
+                .addRestoredSites(siteIds, loop.getEpochMicros() + clockLead.toNanos() / 1000);
         scheduler.updateMembership(membership);
     }
 

@@ -1,13 +1,14 @@
 package dev.carpool.core.config;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.carpool.core.IntRanges;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The nodes of a running cluster, and the sites that each snapshot version covers. The query log holds it.
@@ -16,9 +17,16 @@ import org.jspecify.annotations.Nullable;
  * @param topology the requested nodes. A site that is not yet in the last of siteSets is joining.
  * @param leavingCoordinators removed from the topology, but possibly still voting
  * @param siteSets in order of version
+ * @param restores the restored sites, each with the version of its latest confirmation
  */
 public record Membership(
-        long version, Topology topology, List<NodeAddress> leavingCoordinators, List<SiteSet> siteSets) {
+        long version,
+        Topology topology,
+        List<NodeAddress> leavingCoordinators,
+        List<SiteSet> siteSets,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<SiteSet> restores) {
     private static final int MAX_SITE_SET_COUNT = 1000;
 
     public Membership {
@@ -26,21 +34,8 @@ public record Membership(
         siteSets = List.copyOf(siteSets);
     }
 
-    /**
-     * The sites, site 0 included, of the snapshots from fromVersion until the next set.
-     *
-     * @param restoredSites those whose restores were confirmed at fromVersion; null for none
-     */
-    public record SiteSet(
-            long fromVersion,
-            IntRanges sites,
-
-            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
-            IntRanges restoredSites) {
-        public SiteSet(long fromVersion, IntRanges sites) {
-            this(fromVersion, sites, null);
-        }
-    }
+    /** The sites, site 0 included, of the snapshots from fromVersion until the next set. */
+    public record SiteSet(long fromVersion, IntRanges sites) {}
 
     /** Returns a cluster's first membership, whose sites also belong to every earlier snapshot. */
     public static Membership createInitial(long version, Topology topology) {
@@ -49,7 +44,7 @@ public record Membership(
 
     /** The topology's sites that are not in {@code sites} are joining. */
     public static Membership createInitial(long version, Topology topology, IntRanges sites) {
-        return new Membership(version, topology, List.of(), List.of(new SiteSet(0, sites)));
+        return new Membership(version, topology, List.of(), List.of(new SiteSet(0, sites)), List.of());
     }
 
     /** Returns the next membership, in which the snapshots above lastUnchangedVersion cover the given sites. */
@@ -67,21 +62,28 @@ public record Membership(
                 newVersion,
                 newTopology,
                 leaving,
-                sets.subList(Math.max(0, sets.size() - MAX_SITE_SET_COUNT), sets.size()));
+                sets.subList(Math.max(0, sets.size() - MAX_SITE_SET_COUNT), sets.size()),
+                restores);
     }
 
-    /** Records that some sites continue from their backups above lastUnchangedVersion. */
-    public Membership addRestoredSites(IntRanges restoredSites, long lastUnchangedVersion) {
-        List<SiteSet> sets = new ArrayList<>(siteSets);
-        sets.add(new SiteSet(Math.max(lastUnchangedVersion, getSitesVersion()) + 1, getSites(), restoredSites));
-        return new Membership(version, topology, leavingCoordinators, sets);
+    /** Records that some sites continue from their backups at restoreVersion. */
+    public Membership addRestoredSites(IntRanges restoredSites, long restoreVersion) {
+        Stream<SiteSet> earlier = restores.stream()
+                .map(set -> new SiteSet(set.fromVersion(), set.sites().subtract(restoredSites)))
+                .filter(set -> !set.sites().isEmpty());
+        return new Membership(
+                version,
+                topology,
+                leavingCoordinators,
+                siteSets,
+                Stream.concat(earlier, Stream.of(new SiteSet(restoreVersion, restoredSites)))
+                        .toList());
     }
 
-    /** Returns the first snapshot version after the latest confirmed restore of any of some sites, or 0. */
-    public long getRestoreVersion(IntRanges siteIds) {
-        return siteSets.stream()
-                .filter(set ->
-                        set.restoredSites() != null && set.restoredSites().intersects(siteIds))
+    /** Returns the latest version up to maxVersion at which one of some sites was restored, or 0. */
+    public long getRestoreVersion(IntRanges siteIds, long maxVersion) {
+        return restores.stream()
+                .filter(set -> set.fromVersion() <= maxVersion && set.sites().intersects(siteIds))
                 .mapToLong(SiteSet::fromVersion)
                 .max()
                 .orElse(0);
