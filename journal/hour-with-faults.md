@@ -13,5 +13,15 @@ The question was whether every query ends, and whether memory, threads, files an
 | Hub | 846, 1,300 | 68, 69 | 107, 108 | 515, 517 | 4, 18 | 92, 202, 219 |
 | Store | 236, 282 | 44, 45 | 79, 80 | 305, 309 | 2, 8 | 24, 30, 33 |
 
-Threads, files and mappings were level. **Memory and disk were not.** The hub's growth looked like caches filling towards their limits, which was not confirmed. With `hub.pool_mib=16`, another hub's live heap rose from 42 to 62 MB in eight minutes.
-Once, a restarted coordinator refilled its query history for 180 s. Neither was examined.
+Threads, files and mappings were level. Memory and disk were not. The run's class histograms and directory sizes were later compared with the code, and **each large growth has a bound that the run had not reached**. No longer run has confirmed that.
+
+| What grew | Bound |
+| --- | --- |
+| The hub's heap: mostly arrays, together with the entries of patched dates, projected chunks and kept results | Their caches share `hub.pool_mib`. The arrays' owners are inferred from those counts. With a pool of 16 MiB, another hub's arrays stayed level but for one sample. |
+| That hub's 6 MB in eight minutes: mostly the index of result pages. The first hub's `results/`. | A page stays for `query.retention_ms`, 10 more minutes, and up to 5 for its file. The directory was level from minute 30. |
+| The confirmed versions of the reference tables; a store's changed dates by version | 10,000 and 8,192 entries |
+| A store's commit log and DuckDB's WAL, about 3 MB each | A segment of 4 MiB, and DuckDB's checkpoint at its default of 16 MiB |
+| The coordinator's history, 10 MB | `history.max_mib`, which was 16 |
+
+The coordinator's 24 MB of heap were not attributed.
+Once, a restarted coordinator refilled its query history for 180 s, which was not examined.

@@ -103,7 +103,7 @@ The machines differ between runs, so a difference below a factor of 2 shows noth
 | Links, GB | 13.8 | 16.8 |
 
 - The memory reservations show no cost in the bursts' waits.
-- **The links carried a fifth more.** The cause was not examined. This build lacks the fix of `standby_undoes_bulk_change`.
+- **The links carried a fifth more.** The likely cause is an [older error in the size estimates](bugs/column_size_estimates_diverge.md). This build lacks the fix of `standby_undoes_bulk_change`.
 - The store's pause began about 25 s late. The paused coordinator was the last one seen as the leader, which was not confirmed. No profiler ran before the restart.
 
 ## Fifth question

@@ -71,7 +71,7 @@ The in-process benchmark, whose `outage_s` skips versions before a restarted bur
 | CPU-s, with a cold JIT | 80, 74 | 81, 88 |
 
 **So the waits fell by a third to a half, and the CPU time did not.** With so few aggregates, the first gathering of each row is half of the moves' cost. A hub with 200 aggregates was not measured.
-A local cluster of 4 stores was killed under load and restarted without its page cache. It answered all 4,482 queries, and the oracle agreed with the 248 that it compared. Both reproductions of bulk corrections pass.
+A local cluster of 4 stores was killed under load and restarted without its page cache. It answered all 4,482 queries, and the oracle agreed with the 247 that it compared. Both reproductions of bulk corrections pass.
 
 **What failed on the way:** An aggregate whose keys have too many rows is dropped. Period by period, that showed only after most of the work, which made 4.6 times the corrections in the longer outage.
 A sample now decides first. It underestimated some there, so 2.7 times remain. Fresh runs of the benchmark could not be compared at all, since each selected other aggregates.

@@ -84,11 +84,11 @@ final class ColumnEstimator {
     }
 
     /** Corrects later estimates by the outcome of a transfer. */
-    void recordTransfer(ColumnRequest request, long estimatedBytes, long actualBytes) {
+    void recordTransfer(ColumnRequest request, long modelledBytes, long actualBytes) {
         corrections.recordTransfer(
                 new SizeCorrections.Step(
                         request.table(), Set.copyOf(request.givenColumns()), Set.copyOf(request.addedColumns())),
-                estimatedBytes,
+                modelledBytes,
                 actualBytes);
     }
 

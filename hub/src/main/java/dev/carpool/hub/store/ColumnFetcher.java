@@ -107,7 +107,8 @@ final class ColumnFetcher {
     private record ColumnStep(List<String> givenColumns, List<String> addedColumns) {}
 
     /** A range of dates, with the segment that it extends, if the hub has one. */
-    private record RequestedDates(IntRanges dates, Optional<ColumnSegment> given, long estimatedBytes) {}
+    private record RequestedDates(
+            IntRanges dates, Optional<ColumnSegment> given, long estimatedBytes, long modelledBytes) {}
 
     ColumnFetcher(
             StoreServices services,
@@ -293,7 +294,14 @@ final class ColumnFetcher {
                                 .toList());
                 rangesByStep
                         .computeIfAbsent(step, _ -> new ArrayList<>())
-                        .add(new RequestedDates(range, segment, ColumnPartition.sumBytes(added) / segments.size()));
+                        .add(new RequestedDates(
+                                range,
+                                segment,
+                                ColumnPartition.sumBytes(added) / segments.size(),
+                                added.stream()
+                                                .mapToLong(ColumnPartition::modelledByteCount)
+                                                .sum()
+                                        / segments.size()));
             }
         });
     }
@@ -326,7 +334,10 @@ final class ColumnFetcher {
                 ranges.stream().mapToLong(RequestedDates::estimatedBytes).sum();
         context.recordTransfer(site.siteId, byteCount);
         site.updateAccount(account -> account.addCopy(request.table(), byteCount + Materializer.REQUEST_BYTES));
-        estimator.recordTransfer(request, estimatedBytes, byteCount);
+        estimator.recordTransfer(
+                request,
+                ranges.stream().mapToLong(RequestedDates::modelledBytes).sum(),
+                byteCount);
         Metrics.counter("carpool.store.updates", "route", "Columns").increment();
         site.observeIncarnation(transfer.incarnation());
         if (transfer.incarnation() == state.incarnation()) {

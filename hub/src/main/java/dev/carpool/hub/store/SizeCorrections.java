@@ -45,9 +45,9 @@ final class SizeCorrections {
                 .computeRatio(tableFactor, STEP_PRIOR_BYTES);
     }
 
-    /** Records a transfer whose estimatedBytes include the factor. */
-    void recordTransfer(Step step, long estimatedBytes, long actualBytes) {
-        ByteTotals totals = new ByteTotals((double) estimatedBytes / getFactor(step), (double) actualBytes);
+    /** modelledBytes must not include a factor, since that may have changed while the transfer was queued. */
+    void recordTransfer(Step step, long modelledBytes, long actualBytes) {
+        ByteTotals totals = new ByteTotals((double) modelledBytes, (double) actualBytes);
         totalsByTable.merge(step.table(), totals, ByteTotals::add);
         totalsByStep.asMap().merge(step, totals, ByteTotals::add);
     }

@@ -125,9 +125,10 @@ final class TableSizes {
                 segment == null ? 0 : segment.getRows().getRowCount());
         Map<String, Double> addedBits = addedBitsByNames.computeIfAbsent(
                 List.of(heldNames, columnNames), _ -> estimateAddedBits(heldNames, columnNames));
+        double modelledBytesPerBit = (double) rowCount / Byte.SIZE;
         double bytesPerBit = corrections.getFactor(new SizeCorrections.Step(table, heldNames, addedBits.keySet()))
-                * (double) rowCount
-                / Byte.SIZE;
+                * modelledBytesPerBit;
+        long overheadBytes = RANGE_OVERHEAD_BYTES / addedBits.size();
         double segmentBytes =
                 (segment == null ? 0 : (double) segment.getRows().getBytes().byteSize())
                         + bytesPerBit * addedBits.values().stream().reduce(0.0, Double::sum);
@@ -137,9 +138,8 @@ final class TableSizes {
                         table,
                         entry.getKey(),
                         dates,
-                        isTooLarge
-                                ? UNREACHABLE_BYTES
-                                : RANGE_OVERHEAD_BYTES / addedBits.size() + Math.round(bytesPerBit * entry.getValue())))
+                        isTooLarge ? UNREACHABLE_BYTES : overheadBytes + Math.round(bytesPerBit * entry.getValue()),
+                        overheadBytes + Math.round(modelledBytesPerBit * entry.getValue())))
                 .toList();
     }
 

@@ -15,15 +15,11 @@ class SizeCorrectionsTest {
     @Test
     void stepWithFewBytesLearnsItsOwnFactorAndANewStepGetsThatOfItsTable() {
         for (int index = 0; index < 10; index++) {
-            recordTransfer(PRODUCTS, 2_000_000, 1_600_000);
+            corrections.recordTransfer(PRODUCTS, 2_000_000, 1_600_000);
         }
         assertThat(corrections.getFactor(RECEIPTS)).isBetween(0.79, 0.81);
-        recordTransfer(RECEIPTS, 1_000_000, 1_500_000);
+        corrections.recordTransfer(RECEIPTS, 1_000_000, 1_500_000);
         assertThat(corrections.getFactor(RECEIPTS)).isBetween(1.45, 1.5);
         assertThat(corrections.getFactor(PRODUCTS)).isBetween(0.79, 0.81);
-    }
-
-    private void recordTransfer(Step step, long modelledBytes, long actualBytes) {
-        corrections.recordTransfer(step, Math.round(corrections.getFactor(step) * (double) modelledBytes), actualBytes);
     }
 }
