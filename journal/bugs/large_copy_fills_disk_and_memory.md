@@ -10,6 +10,6 @@
 
 **What failed on the way:** Runs on the copy's own connection kept 150 MiB for each million staged rows, although each run dropped its table.
 
-**Cost:** Rows are sorted only within a run. If PostgreSQL has them in no order of date, a scan of one date reads about a 32nd of the table. The import of a CSV file still stages the whole table.
+**Cost:** Rows are sorted only within a run. If PostgreSQL has them in no order of date, a scan of one date reads about a 32nd of the table. [A large CSV file](large_csv_import_exhausts_memory.md) had the same fault.
 
 **Test:** `ReplicaMemoryTest.copiesMoreRowsThanItsMemoryAndItsSpillDirectoryHold` fails with a single run, and `TransactionBufferTest` without compression.

@@ -6,6 +6,7 @@ import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.SqlType;
 import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.storage.value.RowParser;
+import dev.carpool.storage.version.SortedRuns;
 import dev.carpool.storage.version.StagingTable;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -73,6 +74,12 @@ final class CsvReader {
     String read(StagingTable staging) throws IOException, SQLException {
         readRows((record, line) -> staging.append(parser.parseRow(getValues(record, line), omittedIndexes), line));
         return staging.finish();
+    }
+
+    /** Inserts the rows without their line numbers. */
+    void read(SortedRuns runs) throws IOException, SQLException {
+        readRows((record, line) -> runs.addRow(parser.parseRow(getValues(record, line), omittedIndexes)));
+        runs.insertRun();
     }
 
     private void readRows(RowConsumer consumer) throws IOException, SQLException {

@@ -10,6 +10,7 @@ import dev.carpool.core.catalog.TableSchema;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.DuckDbErrors;
 import dev.carpool.storage.value.RowParser;
+import dev.carpool.storage.version.SortedRuns;
 import dev.carpool.storage.version.StagingTable;
 import dev.carpool.storage.version.StoreOptions;
 import dev.carpool.storage.version.TableLoader;
@@ -36,6 +37,9 @@ public final class FileImporter implements TableLoader {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(FileImporter.class);
     private static final List<String> EXTENSIONS = List.of(".parquet", ".csv");
+
+    /** A larger CSV file is sorted in runs, since its staged rows and their sort can exceed a small site's memory. */
+    private static final long MAX_STAGED_CSV_BYTES = 256 << 20;
 
     private final @Nullable Path directory;
     private final StoreOptions options;
@@ -123,6 +127,10 @@ public final class FileImporter implements TableLoader {
 
     @Override
     public void load(DuckDBConnection connection, VersionedTable table) throws SQLException {
+        load(connection, table, MAX_STAGED_CSV_BYTES, SortedRuns.MAX_ROW_COUNT);
+    }
+
+    void load(DuckDBConnection connection, VersionedTable table, long maxStagedCsvBytes, int runRowCount) {
         Path file = findFile(table.getSchema()).orElse(null);
         if (file == null) {
             return;
@@ -132,16 +140,17 @@ public final class FileImporter implements TableLoader {
         boolean isCsv = file.toString().toLowerCase(Locale.ROOT).endsWith(".csv");
         try (ParquetFile parquet =
                 isCsv ? null : new ParquetFile(file, options.logDirectory().resolveSibling("import.parquet"))) {
-            StagingTable staging = new StagingTable(
-                    connection,
-                    Stream.concat(table.getSchema().columns().stream(), Stream.of(LOCATION))
-                            .toList());
-            String relationSql = parquet == null
-                    ? new CsvReader(file, parser, csvOptions, omissions).read(staging)
-                    : new ParquetReader(connection, parquet, parser, options.siteId(), omissions).read(staging);
-            table.insertInitialRows(connection, relationSql);
-            checkUniqueKeys(connection, table, relationSql, isCsv ? "lines" : "rows");
-            staging.drop();
+            if (isCsv && Files.size(file) > maxStagedCsvBytes) {
+                loadCsvInRuns(connection, table, file, parser, runRowCount);
+            } else {
+                StagingTable staging = createStaging(connection, table);
+                String relationSql = parquet == null
+                        ? new CsvReader(file, parser, csvOptions, omissions).read(staging)
+                        : new ParquetReader(connection, parquet, parser, options.siteId(), omissions).read(staging);
+                table.insertInitialRows(connection, relationSql);
+                checkUniqueKeys(connection, table, relationSql, isCsv ? "lines" : "rows");
+                staging.drop();
+            }
         } catch (SQLException e) {
             throw addFileName(DuckDbErrors.translate(e), file);
         } catch (IOException e) {
@@ -150,6 +159,27 @@ public final class FileImporter implements TableLoader {
             throw addFileName(e, file);
         }
         LOGGER.info("Imported {} in {} ms", file, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+    }
+
+    /** Only a file with a duplicate key is staged whole, to find that key's lines. */
+    private void loadCsvInRuns(
+            DuckDBConnection connection, VersionedTable table, Path file, RowParser parser, int runRowCount)
+            throws IOException, SQLException {
+        try (SortedRuns runs = new SortedRuns(connection, table, runRowCount)) {
+            new CsvReader(file, parser, csvOptions, omissions).read(runs);
+        }
+        if (table.findDuplicateKey(connection).isPresent()) {
+            String relationSql =
+                    new CsvReader(file, parser, csvOptions, omissions).read(createStaging(connection, table));
+            checkUniqueKeys(connection, table, relationSql, "lines");
+        }
+    }
+
+    private static StagingTable createStaging(DuckDBConnection connection, VersionedTable table) throws SQLException {
+        return new StagingTable(
+                connection,
+                Stream.concat(table.getSchema().columns().stream(), Stream.of(LOCATION))
+                        .toList());
     }
 
     /** Returns the file named after a table. One with an unknown extension is an error, and not an empty table. */
