@@ -4,6 +4,41 @@ The fault scenarios in `bench/faults` share their author's assumptions and the p
 promises from the requirements and the docs, and tests them from outside with its own client and oracle.
 [docs/promise-check.md](../docs/promise-check.md) describes it.
 
+## Narrower excuses
+
+A review found excuses that went beyond a stated limit. Five new planted defects cover the changed rules.
+
+| Excused before | Excused now |
+| --- | --- |
+| A fault of all hubs or all coordinators counted as one of every node. | Only the nodes that it stops. This exposed [a healthy lagging site 0](bugs/healthy_site_0_is_named_as_lagging.md). |
+| A lagging site, with a fault at any time of the wait | The fault also lies within the answer's age. |
+| 72000 for any past read after any recovery, removal or attempted swap | The query reads that site or table, the removed site was in the version, and the swap can have committed. |
+| A removed site's exclusion during any site's fault | The fault is at a site that the query reads, and with `exclude` at site 0. |
+| A login without a majority or a confirmed log, in any fault | A coordinator's fault for the first, and that coordinator's own for the second |
+| Two unused fast paths with `--default-settings` or `--offline-site` | Only those in `--unused-paths` |
+| Waits of 60 s in CI | 15 s. Three runs on 5 saturated cores reached 12 s, the sum of two gaps between faults, so CI starts it after the other clusters. |
+
+Each run had `--psql`, the C1 compiler, and 5 cores of a machine at a load average of 80 to 170.
+
+| Options of `run` | Faults | Queries | Longest wait outside faults | Outcome |
+| --- | --- | --- | --- | --- |
+| `--seed 5 --seconds 240 --faults retention`, at f17a54ad | 7 | 4,837 | 12.3 s | Passed the earlier rules, with 3 answers that named site 0 |
+| The same after that fix | 8 | 4,889 | 12.4 s | Passed |
+| `--seed 81 --seconds 280 --faults combined`, at f17a54ad | 7 | 5,458 | 15.5 s | **Failed**: 46 waits |
+| `--seed 95 --seconds 130 --faults retention` | 6 | 2,657 | 3.2 s | **Failed**: [38 errors after a recovery](bugs/recovery_fails_waiting_saved_table_query.md) |
+| `--seed 3 --seconds 200 --faults membership` | 8 | 4,094 | 5.6 s | Passed |
+| `--seed 82 --seconds 135 --crash --offline-site 2`, from 4b4bc3cf | 1 | 2,264 | 10.0 s | Passed, with all fast paths |
+
+The long waits are backlogs, and no stalls. The cores were at most 3% idle during them, and answers kept coming.
+
+- In `retention`, restarted hubs with cold JVMs answered about 30 queries a second while 20 arrived, and the next fault came before the backlog had ended.
+- In `combined`, the queries joined a saved table with site 3, which was down twice. Then all coordinators lost power. The 15.5 s are the sum of four gaps, none over 6 s. A swap had pinned each query to a version of its own, so they shared no transfer.
+
+Counting only the longest gap would pass both, and was rejected as a weaker rule.
+
+`zone-aggregates` had missed its 10 s with 12.6 s, at a load average of 190. Its control without a fault took 5.5 s, and starved nodes take about 4 s each to detect a silent hub and to replace the leader. At a load average of 110, one run gave 4.9 s for the kill and 9.4 s for the cut.
+The miss of `disk_faults.py` was [a bug](bugs/history_refill_takes_minutes.md).
+
 ## Causes, past instants, swaps and membership
 
 The check accepted any stale answer that said so, any refusal, and any wait below the timeout. A cluster that stalled for four minutes without a fault passed.

@@ -10,6 +10,8 @@
 
 **What failed on the way:** Four repetitions of the script had passed. The first fix only made one pass for each batch. That was 8 times as fast, but still quadratic, and the loop missed the limit again.
 
+**Result:** With the C1 compiler on 5 busy cores, the script's coordinator recovered in 27 s. The loop took 32 s for 126 such statements, and still over 60 s for 246.
+
 **Cost:** About 200 bytes of heap for each compressed part that a search has read.
 
 **Test:** `RecordFilesTest.cursorFillsEachBatchWithLargeRecords` had batches of 8 without the fix. `laterSearchReadsOnlyThePartsThatCanChangeItsOutcome` covers the second part.
