@@ -124,6 +124,9 @@ public final class ClusterUpdate {
                     DurableFiles.replaceFile(marker, new byte[0]);
                 }
             }
+            if (isLocal()) {
+                new LeavingCoordinators(directory).addMarkers(status.membership());
+            }
             // A node may take its users from node.json, so the files get changed ones only after their commit.
             directory.write(
                     spec.withUsers(new ClusterUsers(directory).readAccounts()),

@@ -151,6 +151,11 @@ public final class LocalCluster {
     /** Starts every stopped node, and returns when all are healthy and the leader reaches every hub and site. */
     public void start() throws IOException, InterruptedException {
         ClusterFile cluster = readClusterFile();
+        LeavingCoordinators leaving = new LeavingCoordinators(directory);
+        Map<String, ProcessHandle> leavingProcesses = new TreeMap<>();
+        for (Node node : leaving.listStoppedNodes()) {
+            leavingProcesses.put(node.name(), launch(node, wan.start()));
+        }
         try {
             startNodes(cluster.nodes());
         } catch (CarpoolException e) {
@@ -164,6 +169,9 @@ public final class LocalCluster {
         try (ClusterClient client = new ClusterClient(cluster)) {
             ProgressWait.waitUntilReady(
                     () -> ClusterUpdate.findNonmembers(cluster, client.getMembership()), progress, STALL_ADVICE);
+            for (Map.Entry<String, ProcessHandle> entry : leavingProcesses.entrySet()) {
+                leaving.completeRemoval(client, entry.getKey(), entry.getValue(), progress);
+            }
             client.getSourceWarnings().forEach(progress);
             Membership current = client.getMembership().membership();
             Topology limited = current.topology()

@@ -183,6 +183,7 @@ public final class LocalMembership {
         // A coordinator that still votes may hold the only copy of a table file, so a failed wait leaves it running.
         waitForChange(name);
         cluster.stopNode(node);
+        new LeavingCoordinators(directory).deleteMarker(name);
     }
 
     private void checkMajorityRuns(String removedName) throws IOException {

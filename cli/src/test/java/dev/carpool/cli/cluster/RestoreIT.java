@@ -85,6 +85,30 @@ class RestoreIT extends RestoreTestBase {
     }
 
     @Test
+    void startCompletesTheRemovalOfACoordinatorThatStillVotes() throws Exception {
+        ClusterSpec spec = testing.clusterDirectory.readSpec();
+        ClusterSpec.Machine first = spec.coordinators().getFirst();
+        ClusterSpec.Machine second = new ClusterSpec.Machine(
+                "coordinator-2",
+                first.host(),
+                PortAllocator.reserve(4, testing.clusterDirectory.resolve("nodes")),
+                first.region(),
+                first.zone());
+        for (List<ClusterSpec.Machine> coordinators : List.of(List.of(first, second), List.of(second))) {
+            new ClusterUpdate(testing.clusterDirectory)
+                    .applyTopology(spec.withNodes(coordinators, spec.hubs(), spec.sites()));
+        }
+        testing.cluster.stop();
+
+        testing.cluster.start();
+
+        assertThat(testing.getMembership().voters()).containsExactly("coordinator-2");
+        assertThat(testing.querySum()).isEqualTo(1);
+        assertThat(Processes.findNodes(testing.clusterDirectory.resolve("nodes")))
+                .hasSameSizeAs(testing.cluster.readClusterFile().nodes());
+    }
+
+    @Test
     void removedSiteStaysRefusedWhenItsIdReturns() throws Exception {
         Path tlsDirectory = testing.clusterDirectory.getNodeDirectory("site-1").resolve("tls");
         copyDirectory(tlsDirectory, directory.resolve("old-tls"));
