@@ -1,23 +1,17 @@
 package dev.carpool.coordinator.cluster;
 
 import dev.carpool.protocol.ClockHistory;
-import java.util.HashMap;
-import java.util.Map;
 
 /** Merges the hubs' {@link ClockHistory}s of one term. */
 final class ClockLeads {
-    private final Map<String, Long> firstProcessIdsByHub = new HashMap<>();
     private long unobservedVersion;
     private long leadEndVersion;
 
     /** The fastest clock that was set back, less the monotonic clock. */
     private long leadOffsetMicros = Long.MIN_VALUE;
 
-    void addReport(String hub, long processId, ClockHistory history, long monotonicMicros) {
-        // A hub that restarts in this term has already reported what it forgets.
-        if (firstProcessIdsByHub.computeIfAbsent(hub, _ -> processId) == processId) {
-            unobservedVersion = Math.max(unobservedVersion, history.unobservedVersion());
-        }
+    void addReport(ClockHistory history, long monotonicMicros) {
+        unobservedVersion = Math.max(unobservedVersion, history.unobservedVersion());
         if (history.leadEndVersion() != 0) {
             leadEndVersion = Math.max(leadEndVersion, history.leadEndVersion());
             leadOffsetMicros = Math.max(leadOffsetMicros, history.leadClockMicros() - monotonicMicros);

@@ -73,7 +73,7 @@ public final class ClusterClock {
                         loop.getNanos(),
                         reply.futureCommitVersions()));
         if (reply.links() != null) {
-            leads.addReport(hub, reply.clock().processId(), reply.links().clocks(), getMonotonicMicros());
+            leads.addReport(reply.links().clocks(), getMonotonicMicros());
         }
         long ownMicros = loop.getEpochMicros();
         if (!isContradicted && ownMicros - reply.epochMicros() <= maxSkewMicros) {

@@ -86,6 +86,19 @@ class PastVersionClockTest {
                 .isLessThan(10_000);
     }
 
+    @Test
+    void restartedHubMayHaveMissedAClockThatWasSetBack() {
+        long version = simulation.loop.getEpochMicros();
+        simulation.hubs.hubs.keySet().forEach(simulation.hubs::crashHub);
+        simulation.runFor(Duration.ofSeconds(5));
+        simulation.hubs.unobservedVersion = version + 1;
+        simulation.hubs.hubs.keySet().forEach(simulation.hubs::recoverHub);
+        simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(runPastQuery(version, Sites.NONE).outcome.resultNow().stalenessMs())
+                .isGreaterThan(600_000);
+    }
+
     private Submission runPastQuery(long version) {
         return runPastQuery(version, Sites.ALL);
     }
