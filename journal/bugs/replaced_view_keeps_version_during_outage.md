@@ -10,7 +10,8 @@ A repeatable-read transaction that an outage held at an earlier version did the 
 **Fix:** A replaced view raises its readers' lowest version, as a written table does. The transaction gets 40001.
 
 **What failed on the way:** Two designs that keep the answer were rejected on paper. The old definition would hide an acknowledged change, and could show rows that the new one withholds. No later version can label the answer, since the offline site may commit below it.
+The first fix also held back a view that was dropped and created again unchanged in two transactions, which a tester found (`recreated_view_waits_for_offline_site`).
 
-**Cost:** If a view's definition changes while a site is offline, its queries on that site wait for it, or need `exclude`. A new view, and one that a single transaction creates again unchanged, are still answered.
+**Cost:** If a view's definition changes while a site is offline, its queries on that site wait for it, or need `exclude`. A new view, and one that is created again unchanged, are still answered. The log keeps a digest of each dropped view for that.
 
-**Test:** `SavedTableSnapshotTest.replacedViewGivesNoOtherRowsAtTheVersionOfAnOutage` and `transactionFailsForARedefinitionOnlyAtAnOlderVersion` fail without the fix. The reproduction passes.
+**Test:** `SavedTableSnapshotTest.replacedViewGivesNoOtherRowsAtTheVersionOfAnOutage` and `transactionFailsForARedefinitionOnlyAtAnOlderVersion` fail without the fix. `droppedViewKeepsTheVersionOfAnOutageUnlessItsNameHadAnotherMeaning` fails with the first fix. Both reproductions pass.

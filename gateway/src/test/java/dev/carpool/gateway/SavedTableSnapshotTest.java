@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -119,6 +120,33 @@ class SavedTableSnapshotTest {
         execute(second, viewSql.replace("CREATE", "CREATE OR REPLACE"));
 
         assertThat(queryRows(first, sql)).containsExactly(version);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "SELECT 1, true",
+        "CREATE VIEW cheap AS SELECT id FROM items WHERE id < 5; COMMIT; DROP VIEW cheap, true",
+        "CREATE VIEW cheap AS SELECT id FROM items WHERE id < 9; COMMIT; DROP VIEW cheap, false",
+        "CREATE TABLE cheap (id int); COMMIT; DROP TABLE cheap, false"
+    })
+    void droppedViewKeepsTheVersionOfAnOutageUnlessItsNameHadAnotherMeaning(String interimSql, boolean keepsVersion)
+            throws SQLException {
+        String viewSql = "CREATE VIEW cheap AS SELECT id FROM items WHERE id < 5";
+        String sql = "SELECT max(snapshot_version()) FROM cheap";
+        execute(second, viewSql);
+        String version = queryRows(first, sql).getFirst();
+        cluster.scheduler.fallbackVersion = Long.parseLong(version);
+
+        execute(second, "DROP VIEW cheap");
+        execute(second, interimSql);
+        execute(second, viewSql);
+
+        execute(first, BEGIN_REPEATABLE_READ + "; " + sql);
+        assertThat(queryRows(first, sql).contains(version)).isEqualTo(keepsVersion);
+        execute(first, "COMMIT");
+        execute(second, "DROP VIEW cheap");
+        execute(second, viewSql + "0");
+        assertThat(queryRows(first, sql)).doesNotContain(version);
     }
 
     @ParameterizedTest

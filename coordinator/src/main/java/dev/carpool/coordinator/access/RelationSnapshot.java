@@ -104,7 +104,7 @@ public record RelationSnapshot(
 
     /** Throws if an unavailable site holds this snapshot at a version at which the name of {@code relation} had another meaning. */
     void checkDefinition(View relation, Supplier<String> description) {
-        if (acknowledgedRedefinitions.isRedefinedAfter(relation.name(), version)) {
+        if (acknowledgedRedefinitions.getDefinitionVersion(relation.name()) > version) {
             throw fail(
                     ErrorCode.SERIALIZATION_FAILURE,
                     "%s was replaced after snapshot version %d, at which an unavailable site holds this transaction",

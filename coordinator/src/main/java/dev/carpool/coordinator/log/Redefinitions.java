@@ -1,5 +1,7 @@
 package dev.carpool.coordinator.log;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.carpool.core.Json;
 import dev.carpool.core.catalog.CatalogSnapshot;
 import dev.carpool.core.catalog.ColumnSchema;
 import dev.carpool.core.catalog.TableSchema;
@@ -10,6 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
@@ -18,11 +22,26 @@ import java.util.stream.Stream;
  *
  * @param minVersion applies to every name. It covers the entries that were forgotten, and what a restore has lost.
  * @param versionsByName by {@link View#name}, by declared table name, or by {@link #toColumnName}
+ * @param droppedViewsByName the names whose last change dropped a view, and that have had no other definition since
  */
-public record Redefinitions(long minVersion, Map<String, Long> versionsByName) {
+public record Redefinitions(
+        long minVersion,
+        Map<String, Long> versionsByName,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, DroppedView> droppedViewsByName) {
     static final Redefinitions INITIAL = new Redefinitions(0, Map.of());
 
     static final int MAX_NAME_COUNT = 20_000;
+
+    /** The digest of a view's definition, and the {@link #getDefinitionVersion} that its name had. */
+    public record DroppedView(UUID digest, long definitionVersion) {}
+
+    public Redefinitions {
+        droppedViewsByName = Objects.requireNonNullElse(droppedViewsByName, Map.of());
+    }
+
+    Redefinitions(long minVersion, Map<String, Long> versionsByName) {
+        this(minVersion, versionsByName, Map.of());
+    }
 
     public static String toColumnName(TableSchema table, ColumnSchema column) {
         return table.declaredName() + "." + column.declaredName();
@@ -37,11 +56,17 @@ public record Redefinitions(long minVersion, Map<String, Long> versionsByName) {
         return getVersion(name) > version;
     }
 
-    /** Returns the latest replacement among the names of the saved {@code relations}, or 0. */
+    /** Like {@link #getVersion}, but ignores the drop of a view that has only been created again unchanged. */
+    public long getDefinitionVersion(String name) {
+        DroppedView dropped = droppedViewsByName.get(name);
+        return dropped == null ? getVersion(name) : dropped.definitionVersion();
+    }
+
+    /** Returns the latest {@link #getDefinitionVersion} among the names of the saved {@code relations}, or 0. */
     public long findLatestVersion(Collection<View> relations) {
         return relations.stream()
                 .filter(view -> !view.isTemporary())
-                .mapToLong(view -> getVersion(view.name()))
+                .mapToLong(view -> getDefinitionVersion(view.name()))
                 .max()
                 .orElse(0);
     }
@@ -49,16 +74,31 @@ public record Redefinitions(long minVersion, Map<String, Long> versionsByName) {
     Redefinitions raiseMinVersion(long version) {
         Map<String, Long> remaining = new TreeMap<>(versionsByName);
         remaining.values().removeIf(nameVersion -> nameVersion <= version);
-        return new Redefinitions(Math.max(minVersion, version), remaining);
+        Map<String, DroppedView> dropped = new TreeMap<>(droppedViewsByName);
+        dropped.keySet().retainAll(remaining.keySet());
+        return new Redefinitions(Math.max(minVersion, version), remaining, dropped);
     }
 
     /** A table is identified by its id, and a view by its definition, so a view that is created again unchanged does not count. */
     Redefinitions addViewChanges(ViewState previous, ViewState next, long version) {
-        return addNames(
-                previous.viewsByName().values().stream()
-                        .filter(view -> isReplaced(view, next))
-                        .map(View::name),
-                version);
+        List<View> replaced = previous.viewsByName().values().stream()
+                .filter(view -> isReplaced(view, next))
+                .toList();
+        Redefinitions added = addNames(replaced.stream().map(View::name), version);
+        Map<String, DroppedView> dropped = new TreeMap<>(added.droppedViewsByName);
+        for (View view : replaced) {
+            if (!view.isTable() && !next.viewsByName().containsKey(view.name()) && added.getVersion(view.name()) != 0) {
+                dropped.put(view.name(), new DroppedView(computeDigest(view), getDefinitionVersion(view.name())));
+            }
+        }
+        dropped.entrySet().removeIf(entry -> {
+            View created = previous.viewsByName().containsKey(entry.getKey())
+                    ? null
+                    : next.viewsByName().get(entry.getKey());
+            return created != null
+                    && !computeDigest(created).equals(entry.getValue().digest());
+        });
+        return new Redefinitions(added.minVersion, added.versionsByName, dropped);
     }
 
     /** Moves the replacement of each relation that an answer has read above that answer. It happened while the query ran. */
@@ -86,8 +126,12 @@ public record Redefinitions(long minVersion, Map<String, Long> versionsByName) {
 
     private Redefinitions addNames(Stream<String> names, long version) {
         Map<String, Long> versions = new TreeMap<>(versionsByName);
-        names.forEach(name -> versions.put(name, version));
-        Redefinitions added = new Redefinitions(minVersion, versions);
+        Map<String, DroppedView> dropped = new TreeMap<>(droppedViewsByName);
+        names.forEach(name -> {
+            versions.put(name, version);
+            dropped.remove(name);
+        });
+        Redefinitions added = new Redefinitions(minVersion, versions, dropped);
         return versions.size() <= MAX_NAME_COUNT
                 ? added
                 : added.raiseMinVersion(
@@ -99,6 +143,10 @@ public record Redefinitions(long minVersion, Map<String, Long> versionsByName) {
         return current == null || !getIdentity(current).equals(getIdentity(view));
     }
 
+    private static UUID computeDigest(View view) {
+        return Json.computeDigest(getIdentity(view));
+    }
+
     private static List<?> getIdentity(View view) {
         return view.isTable()
                 ? List.of(view.id(), view.getColumnNames())
@@ -106,7 +154,7 @@ public record Redefinitions(long minVersion, Map<String, Long> versionsByName) {
                         view.sql(),
                         view.columns(),
                         Objects.toString(view.timeZone()),
-                        view.inputs().keySet(),
+                        new TreeSet<>(view.inputs().keySet()),
                         // These literals stand for the time of the view's creation.
                         view.sql().matches("(?is).*'\\s*(now|today|tomorrow|yesterday).*") ? view.creationMicros() : 0);
     }
