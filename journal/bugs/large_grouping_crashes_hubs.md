@@ -17,8 +17,9 @@
 The two queries now get 54000, as documented. A dozen at once on 100 MB each all get their answers, and a dozen on up to 330 MB each get an answer or 54000.
 
 **What failed on the way:** One budget for the chunks of all steps, which was built without a heap dump. Counting the transfers in it was rejected, since it would refuse queries whose results fit.
+The first version failed every spilled transfer on a full disk (`full_hub_disk_fails_large_transfer`). Up to a quarter of the heap, the bytes now move back to the heap.
 
-**Cost:** A transfer above a sixteenth of the heap is written up to three more times, and fails with 53100 on a full disk. Its files take disk space until a garbage collection.
+**Cost:** A transfer above a sixteenth of the heap is written up to three more times, and one above a quarter fails with 53100 on a full disk. Its files take disk space until a garbage collection.
 A hub below 1 GiB has smaller blocks of long texts. The chunks of results still cannot spill.
 
 **Test:** `SegmentSpillTest`, `MessageCodecTest`, `TransferTest.largeDownloadStaysOutsideTheHeap` and `StandbyTest.segmentAboveThePageSizeIsCopiedInPartsToAFile` each failed without their fix.

@@ -4,6 +4,7 @@ import dev.carpool.core.DurableFiles;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -24,13 +25,16 @@ public final class SpillBuffer {
     /** Spilled bytes cause no collection by themselves, so one is started after this many thresholds of them. */
     private static final int COLLECTION_THRESHOLD_COUNT = 32;
 
+    /** If its file cannot be written, a buffer of up to this many thresholds moves to the heap. */
+    private static final int MAX_HEAP_THRESHOLD_COUNT = 4;
+
     private static final AtomicLong UNCOLLECTED_BYTES = new AtomicLong();
 
     private static volatile Options processOptions = Options.DISABLED;
 
     private final Options options = processOptions;
     private final long byteCount;
-    private final @Nullable MemorySegment heapBytes;
+    private @Nullable MemorySegment heapBytes;
     private @Nullable FileChannel file;
 
     /** A buffer of over {@code thresholdBytes} is a file in {@code directory}, which must exist. */
@@ -64,7 +68,7 @@ public final class SpillBuffer {
         return buffer.finishBytes();
     }
 
-    /** Throws IO_ERROR or DISK_FULL if the file cannot be written. */
+    /** Throws IO_ERROR or DISK_FULL if the file cannot be written, and the buffer is too large for the heap. */
     public void writeBytes(long offset, MemorySegment bytes) {
         Objects.checkFromIndexSize(offset, bytes.byteSize(), byteCount);
         if (heapBytes != null) {
@@ -74,13 +78,11 @@ public final class SpillBuffer {
         try {
             FileChannel channel = openFile();
             for (long position = 0; position < bytes.byteSize(); ) {
-                position += channel.write(
-                        bytes.asSlice(position, Math.min(WRITE_BYTES, bytes.byteSize() - position))
-                                .asByteBuffer(),
-                        offset + position);
+                position += channel.write(sliceBuffer(bytes, position), offset + position);
             }
         } catch (IOException e) {
-            throw discardFile(e);
+            heapBytes = readFileToHeap(e);
+            writeBytes(offset, bytes);
         }
     }
 
@@ -112,15 +114,24 @@ public final class SpillBuffer {
         return file;
     }
 
-    /** Frees the space at once, since the disk may be full. */
-    private RuntimeException discardFile(IOException error) {
-        try {
-            if (file != null) {
-                file.close();
+    /** Closes the file in any case, which frees its space. */
+    private MemorySegment readFileToHeap(IOException writeError) {
+        try (FileChannel channel = file) {
+            if (byteCount / MAX_HEAP_THRESHOLD_COUNT > options.thresholdBytes()) {
+                throw DurableFiles.translate(writeError, options.directory());
             }
+            MemorySegment content = MemorySegment.ofArray(new byte[Math.toIntExact(byteCount)]);
+            for (long position = 0; channel != null && position < channel.size(); ) {
+                position += channel.read(sliceBuffer(content, position), position);
+            }
+            return content;
         } catch (IOException e) {
-            error.addSuppressed(e);
+            throw DurableFiles.translate(e, options.directory());
         }
-        return DurableFiles.translate(error, options.directory());
+    }
+
+    private static ByteBuffer sliceBuffer(MemorySegment bytes, long position) {
+        return bytes.asSlice(position, Math.min(WRITE_BYTES, bytes.byteSize() - position))
+                .asByteBuffer();
     }
 }

@@ -56,11 +56,14 @@ final class SegmentSpillTest {
     }
 
     @Test
-    void onlyALargeSegmentNeedsTheDiskAndDoesSoBeforeItsEnd() {
+    void withoutADiskOnlyASegmentThatIsTooLargeForTheHeapFails() {
         SpillBuffer.setOptions(new SpillBuffer.Options(directory.resolve("missing"), THRESHOLD_BYTES));
 
-        assertThat(addNotes(NOTES.subList(0, 300)).finish().getRowCount()).isEqualTo(300);
-        assertThatThrownBy(() -> addNotes(NOTES)).hasFieldOrPropertyWithValue("code", ErrorCode.IO_ERROR);
+        Segment segment = addNotes(NOTES.subList(0, 2000)).finish();
+
+        assertThat(segment.getBytes().byteSize()).isGreaterThan(THRESHOLD_BYTES);
+        segment.verify();
+        assertThatThrownBy(() -> addNotes(NOTES).finish()).hasFieldOrPropertyWithValue("code", ErrorCode.IO_ERROR);
     }
 
     private static SegmentWriter addNotes(List<String> notes) {
