@@ -36,6 +36,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The log stands for a restored one, and each test hands it the later users or revocations that a hub would report. */
 @Timeout(300)
@@ -176,6 +177,23 @@ class UserIdentityTest {
             execute(operator, "GRANT readers TO alex");
             execute(operator, "ALTER ROLE partner PASSWORD 'other'");
             assertThat(runQuery("alex", "second", "SELECT count(*) FROM items")).isEqualTo("[250]");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "restore_forgets_noinherit_without_membership", withExceptions = AssertionError.class)
+    void restoredUserWithoutAMembershipKeepsALaterNoInherit() throws SQLException {
+        try (Connection operator = connect("operator", "operator")) {
+            execute(operator, "CREATE ROLE readers; GRANT SELECT ON items TO readers");
+            assertThat(putUsers(listUsers(createUser("alex", "first")))).isEqualTo(200);
+            RoleState backup = getTable().getRoles();
+
+            execute(operator, "ALTER ROLE alex NOINHERIT");
+
+            assertThat(backup.applyRevocations(getTable().getUsers().revocations(), 0)
+                            .rolesByName())
+                    .hasEntrySatisfying(
+                            "alex", role -> assertThat(role.inherits()).isFalse());
         }
     }
 
