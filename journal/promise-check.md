@@ -16,7 +16,7 @@ A review found excuses that went beyond a stated limit. Five new planted defects
 | A removed site's exclusion during any site's fault | The fault is at a site that the query reads, and with `exclude` at site 0. |
 | A login without a majority or a confirmed log, in any fault | A coordinator's fault for the first, and that coordinator's own for the second |
 | Two unused fast paths with `--default-settings` or `--offline-site` | Only those in `--unused-paths` |
-| Waits of 60 s in CI | 15 s. Three runs on 5 saturated cores reached 12 s, the sum of two gaps between faults, so CI starts it after the other clusters. |
+| Waits of 60 s in CI | 15 s. Three runs on 5 saturated cores reached 12 s, the sum of two gaps between faults, so CI starts it after the other clusters. There it reached 3.3 s. |
 
 Each run had `--psql`, the C1 compiler, and 5 cores of a machine at a load average of 80 to 170.
 
@@ -28,8 +28,9 @@ Each run had `--psql`, the C1 compiler, and 5 cores of a machine at a load avera
 | `--seed 95 --seconds 130 --faults retention` | 6 | 2,657 | 3.2 s | **Failed**: [38 errors after a recovery](bugs/recovery_fails_waiting_saved_table_query.md) |
 | `--seed 3 --seconds 200 --faults membership` | 8 | 4,094 | 5.6 s | Passed |
 | `--seed 82 --seconds 135 --crash --offline-site 2`, from 4b4bc3cf | 1 | 2,264 | 10.0 s | Passed, with all fast paths |
+| `--seed 7 --seconds 200`, on cores that two other clusters and CI also used | 4 | 3,090 | 23.6 s | **Failed**: 643 waits, not examined further |
 
-The long waits are backlogs, and no stalls. The cores were at most 3% idle during them, and answers kept coming.
+The long waits of the first and third run are backlogs, and no stalls. The cores were at most 3% idle while these drained, and answers kept coming.
 
 - In `retention`, restarted hubs with cold JVMs answered about 30 queries a second while 20 arrived, and the next fault came before the backlog had ended.
 - In `combined`, the queries joined a saved table with site 3, which was down twice. Then all coordinators lost power. The 15.5 s are the sum of four gaps, none over 6 s. A swap had pinned each query to a version of its own, so they shared no transfer.

@@ -10,6 +10,6 @@
 
 **What failed on the way:** Waiting for the update's end was rejected unbuilt. A large change on a slow link would block such queries for minutes.
 
-**Cost:** Behind such a change, a query at an unconfirmed version gets its stale answer after 20 s instead of 5.
+**Cost:** Behind such a change, a query at an unconfirmed version gets its stale answer after 20 s instead of 5. An offline site 0 costs no more than before: after a restart of the hubs, the first answer came 20 to 25 s into the outage with and without the fix.
 
 **Test:** `ReferenceStoreTest.aHeldVersionOutwaitsASlowUpdateForItsConfirmation` fails without the fix.
