@@ -19,6 +19,7 @@ At 8 stores (`bench-shard --stores 8 --gap 10 --seed 6 --templates varied --phas
 | f17a54ad | 17.7 | 47 | 0.76 to 2.6 |
 | 9e00e4dc | 17.7 | 78 | 0.65 to 4.8 |
 | With the fix | 17.5 | 33 | 0.92 to 1.1 |
+| With the fix, on a far busier machine | 16.3 | 25 | 0.82 to 1.4 |
 
 Those runs end while columns are still being copied, so they show when bytes cross, and not how many do in the end. The first run at 640 sites has left no logs, so this bug is only the likely reason for the difference. The fix has not run at that size.
 
