@@ -19,6 +19,7 @@ import dev.carpool.core.config.UserList;
 import dev.carpool.gateway.http.UserRoutes;
 import dev.carpool.transport.security.Credentials;
 import dev.carpool.transport.security.LiveUsers;
+import dev.carpool.transport.security.ScramVerifier;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -194,6 +195,26 @@ class UserIdentityTest {
                             .rolesByName())
                     .hasEntrySatisfying(
                             "alex", role -> assertThat(role.inherits()).isFalse());
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "restore_forgets_later_passwords", withExceptions = AssertionError.class)
+    void restoredRoleKnowsAPasswordThatWasRevokedAfterTheBackup() throws SQLException {
+        try (Connection operator = connect("operator", "operator")) {
+            execute(operator, "CREATE USER sam PASSWORD 'first'");
+            RoleState backup = getTable().getRoles();
+
+            execute(operator, "ALTER ROLE sam PASSWORD 'leaked'");
+            execute(operator, "ALTER ROLE sam PASSWORD 'third'");
+
+            assertThat(backup.applyRevocations(getTable().getUsers().revocations(), 0)
+                            .rolesByName())
+                    .hasEntrySatisfying(
+                            "sam",
+                            role -> assertThat(role.revokedVerifiers())
+                                    .anyMatch(verifier ->
+                                            ScramVerifier.parse(verifier).matchesPassword("leaked")));
         }
     }
 

@@ -14,6 +14,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OfflineVersionsTest {
     private static final Duration SECOND = Duration.ofSeconds(1);
@@ -77,6 +78,20 @@ class OfflineVersionsTest {
         simulation.hubs.setSiteOffline(siteId, true);
         simulation.runFor(Duration.ofSeconds(90));
         assertThat(runQuery("SELECT 4", 0).outcome.resultNow().laggingSites()).isEqualTo(IntRanges.of(siteId));
+    }
+
+    @Test
+    @ExpectedToFail(value = "returning_hub_mixes_histories_after_clock_error", withExceptions = AssertionError.class)
+    void readsNoLostVersionAfterAConfirmationUnderASlowClock() {
+        runQuery("SELECT 1", 0);
+        simulation.hubs.setSiteOffline(4, true);
+        simulation.runFor(Duration.ofSeconds(90));
+
+        simulation.confirmRestores(IntRanges.of(4), Duration.ofMinutes(-5));
+        Submission query = runQuery("SELECT 2", 0);
+        simulation.runFor(Duration.ofSeconds(30));
+
+        assertThat(query.outcome).isNotDone();
     }
 
     @Test
