@@ -29,6 +29,8 @@ Each run had `--psql`, the C1 compiler, and 5 cores of a machine at a load avera
 | `--seed 3 --seconds 200 --faults membership` | 8 | 4,094 | 5.6 s | Passed |
 | `--seed 82 --seconds 135 --crash --offline-site 2`, from 4b4bc3cf | 1 | 2,264 | 10.0 s | Passed, with all fast paths |
 | `--seed 7 --seconds 200`, on cores that two other clusters and CI also used | 4 | 3,090 | 23.6 s | **Failed**: 643 waits, not examined further |
+| The same without that other work | 8 | 4,035 | 8.0 s | **Failed**: after the kill of all nodes, one answer at a version 46 s old reported 98 s. The cause is unknown. |
+| `--seed 62 --seconds 170 --faults power` | 5 | 3,452 | 9.9 s | Passed |
 
 The long waits of the first and third run are backlogs, and no stalls. The cores were at most 3% idle while these drained, and answers kept coming.
 

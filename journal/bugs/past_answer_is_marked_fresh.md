@@ -15,3 +15,4 @@ Asking every site would make a one-store query wait for all 640, and fail with a
 **Cost:** One small request beside each transfer for a past version, and three numbers in a hub's link report. The age of an earlier version is overstated by that skew after a site's reboot or a hub's start, and after a hub had no leader for 10 s.
 
 **Test:** `PastVersionClockTest` has six cases that fail without the fix, and `ClockHistoryRecorderTest` covers the hub. All four reproductions pass.
+A query in the same instant as the clock's jump gets an age of 45 ms, since no heartbeat has reported the jump. A commit above its version cannot be older than that jump, so the earlier test's 120 s followed only from its fixture. A new leader's first query gets the 120 s.

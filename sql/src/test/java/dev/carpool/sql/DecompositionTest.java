@@ -154,6 +154,15 @@ class DecompositionTest {
                 .isEqualTo(isUnordered);
     }
 
+    @Test
+    void rowsThatTheHubSortsEqualThoseOfPostgres() {
+        String sql = "SELECT product_id, site_id FROM sales";
+
+        assertThat(databases.compile(sql).residualSql()).endsWith(CompiledQuery.UNORDERED_SUFFIX);
+        assertThat(databases.execute(databases.compile(sql)))
+                .containsExactlyInAnyOrderElementsOf(databases.queryPostgres(sql));
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"7", "'store'", "date '2026-03-08'"})
     void computesTheModeOfAConstant(String constant) {

@@ -11,6 +11,7 @@ import dev.carpool.core.testing.TestingPostgres;
 import dev.carpool.storage.Database;
 import dev.carpool.storage.schema.SchemaParser;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -28,6 +29,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -49,7 +51,11 @@ class SchemaChangeIT {
     private static final String BY_BRAND =
             "SELECT site_id, brand, count(*) FROM sales JOIN products USING (product_id) GROUP BY 1, 2";
     private static final String POINTS = "SELECT site_id, sum(points) FROM sales GROUP BY 1";
+    private static final String ROWS_OF_SITE_3 =
+            "SELECT site_id, sale_id, day, product_id, amount, note FROM sales WHERE site_id = 3";
     private static final List<Integer> STORES = List.of(1, 2, 3);
+    /** Site 3 has 3,000 MD5 digests. */
+    private static final long NOTE_BYTES = 3000 * 16;
 
     @TempDir
     Path directory;
@@ -146,12 +152,15 @@ class SchemaChangeIT {
                 + "UPDATE sales SET channel = 'web', points = 5 WHERE sale_id < 100;"
                 + createPartitionSql(3) + "INSERT INTO sales VALUES (0, '2026-03-02', 1, 9.99); DROP TABLE sales_1";
         String notesSql = "SELECT site_id, day, note, count(*) FROM sales WHERE site_id = 3 GROUP BY 1, 2, 3";
-        long coldBytes = measureSiteBytes(() -> assertEqualToPostgres(notesSql));
+        long coldBytes = measureSiteBytes(false, () -> assertEqualToPostgres(notesSql));
         chain.cluster.stopNode(getNode("site-2"));
 
         changeSchema("note text", "note text, channel text, points int NOT NULL DEFAULT 2");
         execute(3, "ALTER TABLE sales ADD channel text, ADD points int NOT NULL DEFAULT 2");
-        assertThat(measureSiteBytes(() -> assertEqualToPostgres(notesSql))).isLessThan(coldBytes / 4);
+        assertThat(measureSiteBytes(false, () -> assertEqualToPostgres(notesSql)))
+                .isLessThan(coldBytes / 4);
+        // The hub now copies the columns, and its standby has them long before the next schema change.
+        assertEqualToPostgres(ROWS_OF_SITE_3);
         assertFails(BY_CHANNEL.formatted("1, 3"), "42703", "sales.channel does not exist at site 1");
         assertThat(queryRows("SELECT sum(points) = 2 * count(*) FROM sales WHERE site_id <> 2"))
                 .containsExactly("t");
@@ -171,7 +180,11 @@ class SchemaChangeIT {
     }
 
     private void addReferenceColumn() throws Exception {
-        changeSchema("name text NOT NULL", "brand text, name text NOT NULL");
+        assertThat(measureSiteBytes(awaitCopyOfNotes(), () -> {
+                    changeSchema("name text NOT NULL", "brand text, name text NOT NULL");
+                    return assertEqualToPostgres(ROWS_OF_SITE_3);
+                }))
+                .isLessThan(NOTE_BYTES / 4);
         assertFails(BY_BRAND, "42703", "products.brand does not exist at site 0");
         assertFails("SELECT count(brand) FROM products", "42703", "products.brand does not exist at site 0");
         assertFails(
@@ -364,17 +377,33 @@ class SchemaChangeIT {
         assertThat(answer.at("/error/message").asText()).contains(expectedPart);
     }
 
-    private long measureSiteBytes(Callable<?> action) throws Exception {
-        long before = sumQueryTransferBytes();
-        action.call();
-        return sumQueryTransferBytes() - before;
+    /** The hub copies the columns for a second large aggregate. Returns false if a busy hub has put that off for 30 s. */
+    private boolean awaitCopyOfNotes() throws Exception {
+        Pattern pattern =
+                Pattern.compile("Materialized columns: site_id=3, table=sales, columns=\\[[^]]*note.*row_count=3000,");
+        for (int attempt = 0; attempt < 300; attempt++) {
+            for (String hub : List.of("hub-1", "hub-2")) {
+                byte[] log = Files.readAllBytes(directory.resolve("a cluster/logs/" + hub + ".log"));
+                if (pattern.matcher(new String(log, StandardCharsets.UTF_8)).find()) {
+                    return true;
+                }
+            }
+            Thread.sleep(100);
+        }
+        return false;
     }
 
-    /** Leaves out the copy of the columns, which the hub starts by itself at any time after the first large aggregate. */
-    private long sumQueryTransferBytes() throws Exception {
+    private long measureSiteBytes(boolean countsBackground, Callable<?> action) throws Exception {
+        long before = sumTransferBytes(countsBackground);
+        action.call();
+        return sumTransferBytes(countsBackground) - before;
+    }
+
+    private long sumTransferBytes(boolean countsBackground) throws Exception {
         return chain.send(getNode("site-3"), "/v1/bytes/transfers", null)
                 .valueStream()
-                .filter(transfer -> !transfer.path("query_ids").isEmpty())
+                .filter(transfer ->
+                        countsBackground || !transfer.path("query_ids").isEmpty())
                 .mapToLong(transfer -> transfer.path("bytes_sent").asLong())
                 .sum();
     }

@@ -56,6 +56,16 @@ class PastVersionClockTest {
     }
 
     @Test
+    void firstQueryOfALeaderCoversAnUnreadSite() {
+        simulation.hubs.siteClockOffsets.put(3, Duration.ofMinutes(5));
+        long version = simulation.loop.getEpochMicros() + TimeUnit.MINUTES.toMicros(3);
+        simulation.replaceLeader();
+
+        assertThat(runPastQuery(version, Sites.NONE).outcome.resultNow().stalenessMs())
+                .isGreaterThanOrEqualTo(120_000L);
+    }
+
+    @Test
     void leaderKeepsALeadThatTheHubsForget() {
         simulation.hubs.siteClockOffsets.put(3, Duration.ofMinutes(5));
         long version = simulation.loop.getEpochMicros() + TimeUnit.MINUTES.toMicros(3);

@@ -38,6 +38,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -390,6 +391,24 @@ class ReferenceStoreTest {
     }
 
     @Test
+    void oneStalledLinkGivesTheLaterRowsOrLeavesTheCopyReadable() {
+        long version = cluster.commit(0, List.of(upsert("suppliers", 1, "NL")));
+        open(0, version);
+        long laterVersion = commitProducts();
+        cluster.getProxy(0, 0).stallAfter(1);
+
+        // The update's timeout races its detour through another hub.
+        try {
+            assertThat(readRows(0, "products", laterVersion)).hasSize(PRODUCT_COUNT);
+        } catch (CompletionException e) {
+            assertThat(e.getCause())
+                    .isInstanceOfSatisfying(
+                            SitesUnavailableException.class,
+                            error -> assertThat(error.getReadableVersion()).isEqualTo(version));
+        }
+    }
+
+    @Test
     void versionsThatTimedOutBehindASlowUpdateDelayNoLaterVersion() {
         open(2, cluster.commit(0, List.of(upsert("suppliers", 0, "NL"))));
         CompletableFuture<Boolean> resumed = new CompletableFuture<>();
@@ -469,6 +488,10 @@ class ReferenceStoreTest {
         Metrics.addRegistry(registry);
         try {
             assertThat(fetchCategories(hubIndex, version)).hasSize(1);
+            // These include the requests to site 0, and take 23 to 163 bytes unless a connection repeats them.
+            assertThat(registry.counter("carpool.link.payload.bytes", "kind", "requests")
+                            .count())
+                    .isBetween(1.0, 400.0);
             return (long) registry.counter("carpool.link.payload.bytes", "kind", "reference_columns")
                     .count();
         } finally {
