@@ -11,3 +11,5 @@
 **What failed on the way:** Using the newer rows whenever the query's own definitions are unchanged was rejected unbuilt. One transaction can write those rows and create a relation that hides another name of the query, which would then see half of it.
 
 **Test:** `SavedTableSnapshotTest.querySurvivesASwapAndASitesRecoveryWhileItWaits` is expected to fail. The promise check does not excuse this.
+
+**More triggers:** An independent record showed it in 22 queries, and a script in 3 of 3 runs. After the table's write and any `CREATE VIEW`, a store's removal gives 72000, and a `min_version` above that write 40001. `AnswerCheck` could rewind only if a name of the query was redefined. That changes the log's state machine, and was not tried.

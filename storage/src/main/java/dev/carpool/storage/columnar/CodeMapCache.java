@@ -12,6 +12,7 @@ import dev.carpool.storage.Database;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -42,6 +43,7 @@ final class CodeMapCache {
     private final Database database;
     private final Catalog catalog;
     private final long maxDictionaryBytes;
+    private final LongAdder unweighedTextBytes = new LongAdder();
     private final Cache<Key, Entry> expressionMaps;
 
     /** They are many and quick to compute again, so they must not displace the dictionaries and DuckDB's results. */
@@ -175,7 +177,7 @@ final class CodeMapCache {
         return getOrCreate(
                 new Key(ValueDictionary.class, inputs, List.of(), List.of(function), Version.NONE),
                 ValueDictionary.class,
-                () -> new ValueDictionary(function.type(), maxDictionaryBytes));
+                () -> new ValueDictionary(function.type(), maxDictionaryBytes, unweighedTextBytes::add));
     }
 
     /** The factory runs outside the cache's locks, since it reads the cache. An entry is weighed again as it grows. */
@@ -183,6 +185,7 @@ final class CodeMapCache {
         Cache<Key, Entry> cache = type == TupleMap.class ? tupleMaps : expressionMaps;
         Entry entry = cache.getIfPresent(key);
         if (entry == null) {
+            weighGrownDictionaries();
             T value = factory.get();
             Entry created = new Entry(value, estimateBytes(key, value));
             entry = Objects.requireNonNullElse(cache.asMap().putIfAbsent(key, created), created);
@@ -190,6 +193,24 @@ final class CodeMapCache {
             cache.put(key, new Entry(entry.value(), estimateBytes(key, entry.value())));
         }
         return type.cast(entry.value());
+    }
+
+    /**
+     * An entry is weighed while it is empty, and one that no later query reads is never weighed again. So once the
+     * dictionaries have gained much text, all entries that have grown are.
+     */
+    private void weighGrownDictionaries() {
+        if (unweighedTextBytes.sum() < LARGE_DICTIONARY_BYTES || unweighedTextBytes.sumThenReset() == 0) {
+            return;
+        }
+        for (Cache<Key, Entry> cache : List.of(expressionMaps, tupleMaps)) {
+            cache.asMap().forEach((key, entry) -> {
+                int byteCount = estimateBytes(key, entry.value());
+                if (byteCount - entry.byteCount() > LARGE_DICTIONARY_BYTES) {
+                    cache.asMap().replace(key, entry, new Entry(entry.value(), byteCount));
+                }
+            });
+        }
     }
 
     /** Returns the outermost columns, and lookups that read a column, below an expression. */

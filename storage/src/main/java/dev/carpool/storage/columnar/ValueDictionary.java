@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.IntBinaryOperator;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,7 @@ public final class ValueDictionary {
 
     private final SqlType type;
     private final long maxTextBytes;
+    private final LongConsumer textListener;
 
     /** Guards numberIndex and codesByNumberIndex. A writer also holds the monitor, which guards the texts. */
     private final ReadWriteLock indexLock = new ReentrantReadWriteLock();
@@ -54,11 +56,12 @@ public final class ValueDictionary {
     private volatile int denseSize;
 
     public ValueDictionary(SqlType type) {
-        this(type, Long.MAX_VALUE);
+        this(type, Long.MAX_VALUE, _ -> {});
     }
 
-    /** Once its texts exceed maxTextBytes, {@link ColumnForm#convert} adds no further column to it. */
-    ValueDictionary(SqlType type, long maxTextBytes) {
+    /** Once its texts exceed maxTextBytes, {@link ColumnForm#convert} adds no further column to it. textListener gets the bytes of each new text. */
+    ValueDictionary(SqlType type, long maxTextBytes, LongConsumer textListener) {
+        this.textListener = textListener;
         this.maxTextBytes = maxTextBytes;
         this.type = type;
     }
@@ -350,6 +353,7 @@ public final class ValueDictionary {
         texts[code] = text;
         codesByText.put(text, code);
         textBytes = textBytes + TEXT_OVERHEAD_BYTES + text.length();
+        textListener.accept(TEXT_OVERHEAD_BYTES + text.length());
         return code;
     }
 
