@@ -123,6 +123,26 @@ class SavedTableSnapshotTest {
     }
 
     @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "ALTER TABLE a RENAME TO c; ALTER TABLE b RENAME TO a; ALTER TABLE c RENAME TO b",
+                "ALTER TABLE b RENAME COLUMN other TO amount"
+            })
+    void sameTextOnOtherInputsGivesNoRowsAtTheVersionOfAnOutage(String changeSql) throws SQLException {
+        String viewSql = "CREATE VIEW joined AS SELECT a.id FROM a NATURAL FULL JOIN b";
+        String sql = "SELECT max(snapshot_version()) FROM items LEFT JOIN joined USING (id)";
+        execute(second, "CREATE TABLE a (id int, amount int); CREATE TABLE b (id int, other int); " + viewSql);
+        execute(second, changeSql);
+        String version = queryRows(first, sql).getFirst();
+        cluster.scheduler.fallbackVersion = Long.parseLong(version);
+
+        execute(second, "DROP VIEW joined");
+        execute(second, viewSql);
+
+        assertThat(queryRows(first, sql)).doesNotContain(version);
+    }
+
+    @ParameterizedTest
     @CsvSource({
         "SELECT 1, true",
         "CREATE VIEW cheap AS SELECT id FROM items WHERE id < 5; COMMIT; DROP VIEW cheap, true",

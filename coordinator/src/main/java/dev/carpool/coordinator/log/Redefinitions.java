@@ -147,6 +147,15 @@ public record Redefinitions(
         return Json.computeDigest(getIdentity(view));
     }
 
+    /** The same text means another query once its relations have swapped names, or it uses other columns of them. */
+    private static Map<String, List<?>> describeInputs(View view) {
+        Map<String, List<?>> descriptions = new TreeMap<>();
+        view.inputs()
+                .forEach((name, input) -> descriptions.put(
+                        name, List.of(new TreeSet<>(input.writtenNames()), new TreeSet<>(input.usedColumnNames()))));
+        return descriptions;
+    }
+
     private static List<?> getIdentity(View view) {
         return view.isTable()
                 ? List.of(view.id(), view.getColumnNames())
@@ -154,7 +163,7 @@ public record Redefinitions(
                         view.sql(),
                         view.columns(),
                         Objects.toString(view.timeZone()),
-                        new TreeSet<>(view.inputs().keySet()),
+                        describeInputs(view),
                         // These literals stand for the time of the view's creation.
                         view.sql().matches("(?is).*'\\s*(now|today|tomorrow|yesterday).*") ? view.creationMicros() : 0);
     }
