@@ -110,3 +110,27 @@ The machines differ between runs, so a difference below a factor of 2 shows noth
 
 Do the changes to the hubs' maintenance end the [stall after a restart](bugs/hub_stalls_after_restart.md), and are the links back at their earlier bytes? The stall needs gigabytes of aggregates over
 640 stores, 40 minutes of changed reference keys, and cold disks. One machine has shown only its parts. So the fourth run is repeated, with the same layout, data, trace and faults.
+
+## Run at 8c7fb46d
+
+**The stall is gone: no query timed out, and the burst after the power loss ended in 97 s.** That still misses the target of 30 s. The run took about 440 core-hours.
+
+| Median, p99, s | 4cfc6826 | 8e1fcd32 | 8c7fb46d |
+| --- | --- | --- | --- |
+| Cold burst | 23, 67 | 23, 44 | 21, 60 |
+| Second burst | 1.2, 5.9 | 1.1, 12 | 1.4, 10 |
+| Between bursts | 0.09, 1.6 | 0.14, 3.0 | 0.14, 2.4 |
+| Third burst | 0.8, 9.6 | 0.9, 7.4 | 1.1, 9.7 |
+| A hub's CPU-s in it | 39 | 43 | 43 |
+| A burst of 10,000 | 8.8, 29 | 8.1, 28 | 9.7, 41 |
+| A zone's loss | 5.7, 14 | 8.1, 11 | 5.2, 16 |
+| One hub's loss | 2.8, 6.3 | 2.4, 4.8 | 2.6, 8.4 |
+| Power loss | 59, 237, from the restart | 130, over 300 | 57, 84 |
+| A hub's CPU-s in it | | 926 | 421 |
+| Timeouts | 1 | 114 | 0 |
+| Links, GB | 13.8 | 16.8 | 15.0 |
+
+- 45 s after the restart, no thread of any hub waited for the permit. Up to 11 were moving aggregates, and most hubs were busy.
+- **Most other p99s are higher than in the run before, by a third to three quarters.** That is within the machines' factor of 2, and their hosts took 10 to 15% of the hubs' time. One run cannot rule out a cost of the fixes, such as the new cache of changed keys' rows.
+- The build also has the age bound that 8e1fcd32 lacked, so the run does not separate the two changes. It lacks the fix of [the size estimates](bugs/column_size_estimates_diverge.md).
+- The store's pause began on time, and the paused coordinator was confirmed to be the leader.

@@ -77,3 +77,5 @@ A local cluster of 4 stores was killed under load and restarted without its page
 A sample now decides first. It underestimated some there, so 2.7 times remain. Fresh runs of the benchmark could not be compared at all, since each selected other aggregates.
 
 **Cost:** A large move takes up to a quarter of the caches' memory from the decoded columns. After a restart, a read may wait 6 s for another's move.
+
+**At 640 sites:** [No query timed out](../whole-chain.md#run-at-8c7fb46d) in one run with these fixes, and the burst ended in 97 s.
