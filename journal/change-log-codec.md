@@ -38,3 +38,9 @@ So each isolated commit needs its own TLS record, of at least 39 bytes with the 
 
 So a target of 1.2 is below the floor of that guarantee. Reporting only to the primary was rejected: a site cannot tell a paused or cut-off primary from a live one for several seconds, and its commits of that time
 would reach no hub. Reporting only in each version's reply would meet the target, and widen the second to the snapshot interval.
+
+## The predictors
+
+One version has too few rows to train a model,
+so each connection keeps its models and recent rows. A value is predicted from the previous row, from the last row with the
+same identifier, or from another table's rows of the same commit: a sale explains the change of its stock row.

@@ -58,3 +58,8 @@ A trace of the hubs' flood, with both hubs on three cores and all coordinators o
 - Storing its result took up to 1.2 s. The reply to the second copy shares the bulk priority with the flood's partial results. Bulk messages of up to 8 KiB now overtake on the backbone. A second run without that change had only 0.2 s, so the disk, which other work shared, may have been the cause.
 - The hubs' garbage collections took 80 to 340 ms during the flood's first 10 s. A lower pause goal was not tried, since it would cost a burst throughput.
 - Queries that needed no hub at all took up to 0.7 s in those seconds. Three coordinators on one core are the limit there, presumably while they compile the flood's code.
+
+## The order of a user's tasks
+
+A few queries take most of a burst's CPU time, and the others should not wait for them. `FairQueue` picks the user [by recent cost](../docs/overload.md#cost). `WorkerPool` orders that user's
+tasks by their arrival plus a delay that grows with their estimated size for each waiting query. `CostHistory` replaces a fragment's estimate by the CPU time of earlier ones that differ only in their literals. Tasks outside [bursts](../docs/overload.md#bursts), and a burst's plans and small residuals, start on further threads instead of waiting for its scans or for maintenance.

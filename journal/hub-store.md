@@ -60,3 +60,16 @@ clocks say. It costs one small request for each version.
   start an aggregate's first fetch. The wrong one could label the cells with its own reference version, which hid a later
   move of a product. The evaluator's caches were suspected first, wrongly.
 - An error inside a DuckDB table function lost its code, so a damaged segment failed a read instead of being fetched again.
+
+## The classes by job
+
+| Job | Class |
+| --- | --- |
+| Follow the announced version | `VersionAdvancer`, `HubStore.advanceSites`, `MaterializedAggregates.advance` |
+| Run a window, and exchange partial results | `HubWindow`, `PartialResultReader`, `PartialResultSender` |
+| Get each site's data | `SharedAggregateReader`, `SiteReader` |
+| Choose a fragment's sources, and scan them | `FragmentEvaluator`, `TablePlanner`, `ReadPlan` |
+| Move a revision | `MaterializedAggregate`, `Maintenance` |
+| Choose and build aggregates | `AggregateSelector`, `AggregateBuilder` |
+| Keep them across a restart | `AggregateCheckpoints`, `AggregateFiles` |
+| Merge, and store the result | `QueryExecution`, `PartitionedMerge`, `ResultReplicator` |

@@ -214,3 +214,8 @@ The only leftover was the interface `hub.aggregate.MaterializedAggregate`, which
 3. It builds the periods in which the savings, times `hub.aggregate_repeat_count`, exceed that cost. Between bursts, the scan counts an eighth, bytes count too, and half as many savings again are expected over all dates. A small aggregate thus gets them all. No read pays for two aggregates. A build stops at 30% of the table's rows.
 
 Builds use half of the workers. They stop when a burst arrives, and resume 4 s after its last task, or after a minute of sustained load. A burst of over 5 s gets those whose savings exceed their full cost 12 times. Only while about 2 s of reads are queued do builds run ahead of them, and then only those reads count, at 30% of their rows.
+
+## Distinct counts across sites
+
+A distinct count across sites, such as of customers, reads an aggregate that has the counted column as a key. It takes each row by itself, and adds up only
+the keys that have a negative row.

@@ -170,3 +170,9 @@ versions update a partition at once, with overlapping diffs. That store and its 
 
 A *batch* has the scans of one base aggregate or table at one version. It divides its dates into slices that fit the evaluator's cache, and runs all scans on one slice before the next.
 A deadline is the arrival of the version's first task plus a delay of under 30 s, which grows with the cost for each query, so all sites work in the same order. Queries of few sites, and those outside bursts, count up to 16 times each. Heavy scans leave one thread to the light ones.
+
+## The warm-up
+
+After each start, a site with a table of 2 million rows runs 2,000 made-up scans through its queue, so that the JVM has compiled their path before the first burst.
+They take about 15 CPU-seconds, and pause for queries. A site with commits first waits a minute, since after a power loss other processes may be starting on its cores.
+It then measures the column costs of its tables, which the hub would otherwise request in that burst.

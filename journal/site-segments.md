@@ -91,3 +91,12 @@ By reading, it found a second row count, a general combiner with one caller, and
 | `DiffScan`, `ChangeProbe`, `AggregateRowCache` | `Maintenance` | They produce a minimal diff for a link, also for extremes and distinct counts, where a hub may drop a period and scan again. |
 | `AffectedRows`, `AggregateRowAlgebra` | `DifferenceScan` | They are its SQL form for dates without segments, as in the 20 minutes after an import. Without them, a moved product would cost two full scans for each retained aggregate. |
 | `AggregateRowBatches.mergeKeys` | `AggregateRowMerge` | It merges decoded, signed rows without a plan or a dictionary. This is the closest duplicate, at 50 lines. |
+
+## The choice of base aggregates
+
+A greedy
+search chooses them from the schema and a sample of whole days. It assumes scans by up to two *dimensions*, and allows 0.45
+cells for each row in one aggregate, and 0.7 in all.
+
+A dimension is a column such as `product_id`, the hour of a timestamp, the sign of a summed column, or whether a column is NULL.
+A scan reads the smallest one that covers it. For a minimum or maximum, it reads the rows of the dates with pending changes.

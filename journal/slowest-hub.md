@@ -65,3 +65,11 @@ The answers of these runs were **not checked**: the oracle was stopped after 40 
 - A paused or cut-off hub still costs a p99 of 6.2 and 7.1 s on four shared cores. The fault came 2 s into the burst, detection took over 3 s, and the rest 1 s.
   The paused hub sends no hedge, and it also merges its share of the queries.
 - None of this has run at 640 sites.
+
+## The rules at the standby
+
+| Mechanism | Rule |
+| --- | --- |
+| Hedged reads | A read that has waited 500 ms for a worker also goes to the standby, the largest first. That hub accepts it only with an idle worker, and the same incarnations at that version. The first result counts, and the primary delivers it as its own part. |
+| Mirrored results | Between bursts, the standby repeats each read that was expensive at first, was cheap when it recurred, and has a small result. It then keeps that result too. |
+| After a failover | A hub evaluates each primary's sites apart, so its kept results still match. |

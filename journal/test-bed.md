@@ -36,3 +36,16 @@ The first sizes assumed that the cluster would keep up with 150 queries a second
 The demo's saving is far below the targets for a peak hour. Two likely causes, neither isolated: a few hundred queries hardly repay a wide aggregate, and a backlog lets even `none` answer identical texts once.
 
 With three hours of trace over 37,000 rows on 2 cores, `none` and `full` sent 173 and 167 kB at 805af28c, and 166 kB each at 9c4dfee1. The split into payloads and control messages was not measured.
+
+## Measuring one component
+
+These programs measure
+[a codec](column-codec.md), and [a hub's engine](materialized-aggregates.md#measurements) on traces of `carpool workload --workload dashboards`:
+
+```sh
+java -cp 'cli/target/carpool/lib/*' -Djava.library.path=cli/target/carpool/lib/x86_64 bench/links/ColumnBenchmark.java FILE COLUMNS...
+mkdir answers   # receives the CPU time and the rows of each fragment; restart=1 also saves and loads the aggregates
+java -Xmx19g -XX:+UseTransparentHugePages -XX:+UseCompactObjectHeaders -XX:MaxTenuringThreshold=1 \
+  -Djava.library.path=cli/target/carpool/lib/x86_64 -cp 'cli/target/carpool/lib/*:engine/target/test-classes' \
+  dev.carpool.engine.compute.TestingEvaluatorBenchmark data work trace-1.jsonl trace-2.jsonl check_count=300 output_directory=answers
+```
