@@ -1,6 +1,6 @@
 # The checks after the last fixes
 
-They ran at 2e85b11c, on a busy machine. One product change followed: [a view's identity](bugs/recreated_view_changes_rows_at_one_version.md).
+They ran at 2e85b11c, on a busy machine. Two small product changes followed: [a view's identity](bugs/recreated_view_changes_rows_at_one_version.md), and [a wait of `cluster up`](bugs/interrupted_removal_strands_coordinator.md).
 
 ## The record
 
@@ -22,3 +22,8 @@ Two exemptions were added after the runs, and removed three flags: a refused `ac
 
 Of the 242 scripts of earlier bugs, unadapted, 239 passed, among them all 59 of the bugs that were open at 4b4bc3cf. Two show stated limits: an offline site accepts a removed user, and a restored one can commit below a closed version.
 `union_of_40_averages_never_finishes` fails its limit of 3 CPU-s after the answer, although the query is answered. On a quieter run the hubs took 2.6 s, its control 2.8 s and 4b4bc3cf 2.3 s, for heartbeats and the JIT. The controls were not run.
+
+## Upgrades
+
+A second model's script upgraded clusters of 0ee5987, 9749675, 77df4f52 and 4b4bc3cf, each after a stop and after a kill under writes, and compared all rows with PostgreSQL. That of 4b4bc3cf had saved tables with past versions, views, roles and grants.
+At 4b9ed3ea all eight passed. At 2e85b11c, on four cores that other clusters shared, seven did: in the eighth a coordinator was not healthy within 120 s, and no data differed. The script accepts 72000 for some versions from before an upgrade from the first three.

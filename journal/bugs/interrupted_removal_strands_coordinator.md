@@ -8,7 +8,7 @@
 
 **Fix:** Its directory has a `leaving.marker` until the removal is complete. `cluster up` also starts such a node, and stops it once it no longer votes.
 
-**What failed on the way:** Keeping it in `cluster.json` was rejected, since clients and every other command take that file's nodes for members.
+**What failed on the way:** Keeping it in `cluster.json` was rejected, since clients and every other command take that file's nodes for members. The first fix failed its test once in CI: the new coordinator heard the hubs before the leaving one, reported a lost log, and `cluster up` gave up. It now keeps waiting while it starts a leaving coordinator.
 
 **Cost:** After a removal by `cluster apply`, the next `cluster up` starts the node once more. A removal that an earlier release began has no marker.
 

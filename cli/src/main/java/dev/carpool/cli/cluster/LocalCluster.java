@@ -157,7 +157,9 @@ public final class LocalCluster {
             leavingProcesses.put(node.name(), launch(node, wan.start()));
         }
         try {
-            startNodes(cluster.nodes());
+            // A new coordinator takes the log for lost until a leaving one, which may have the only copy, has reached
+            // it.
+            startNodes(cluster.nodes(), leavingProcesses.isEmpty());
         } catch (CarpoolException e) {
             if (e.getCode() == ErrorCode.OBJECT_NOT_IN_PREREQUISITE_STATE) {
                 throw addNonmembers(cluster, e);
@@ -229,6 +231,11 @@ public final class LocalCluster {
 
     /** Returns when the nodes are healthy. If one exits, it stops those that it started and throws CANNOT_CONNECT_NOW. */
     void startNodes(List<Node> nodes) throws IOException, InterruptedException {
+        startNodes(nodes, true);
+    }
+
+    /** With {@code failsOnRestore}, a coordinator that asks for a restore's confirmation ends the wait at once. */
+    private void startNodes(List<Node> nodes, boolean failsOnRestore) throws IOException, InterruptedException {
         LocalSlots slots = new LocalSlots(
                 directory, nodes.stream().filter(node -> !isRunning(node)).toList(), progress);
         slots.recordNewSlots();
@@ -256,7 +263,9 @@ public final class LocalCluster {
                             siteCount += node.siteId() == null ? 0 : 1;
                         }
                         queued.forEach(node -> pending.addFirst(new Pending(node.name(), "queued", true)));
-                        if (!pending.isEmpty() && pending.stream().noneMatch(Pending::isWorking)) {
+                        if (failsOnRestore
+                                && !pending.isEmpty()
+                                && pending.stream().noneMatch(Pending::isWorking)) {
                             checkNotRestored(client);
                         }
                         return pending;
